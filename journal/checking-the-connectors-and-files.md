@@ -55,6 +55,13 @@ The fix for hemispheres costs a little too. A point that is wrongly south or wes
 | A station that left while a gateway with only a key was down | It keeps its count. | `GbfsFeedTest` |
 | A GDAL filter on `forecast_for` in RFC 3339 | The column is now text, which GDAL spells with slashes. Within one year, `<` finds nothing and `>` everything. 0.4.0 was right for a later time. The first test compared with 2020, where the year decides. | `OgcTest` |
 
+A later look for one rule that mends the backlog or the filter found none:
+
+- **The backlog.** The doubt must be dated after the value before it and before the value behind it, and a bridge that has just started knows neither. The cluster has a line with no place in the order, for a time that is far ahead.
+  But such a doubt would also outlast a reading that the live subscription had already saved, as at every restart. A doubt by `as_of` takes back no read and no push of 0.4.0.
+- **The filter.** GDAL sends a filter on any time column as `datetime`, so a layer can have only one, and it respells any text that looks like a time. A lower-case `t` would keep the text as it is, but strict parsers refuse that, and an offset would still compare wrongly.
+  Only a number, or no column, is always right or loudly wrong. Either breaks the programs that read `forecast_for`, for the sake of a filter on a column that is the same in every row. These options were reasoned, and not run.
+
 These are limits:
 
 - A message with no time at QoS 0 that is published while the bridge is down leaves no trace, and the old value stays sure. The manual had promised a doubt.

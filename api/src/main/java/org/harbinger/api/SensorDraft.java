@@ -119,6 +119,26 @@ public record SensorDraft(
         return this;
     }
 
+    /** The same, for another sensor at this place. */
+    SensorDraft as(String otherId, String otherKind, Map<String, String> otherAttributeChanges) {
+        return new SensorDraft(
+                otherId,
+                otherKind,
+                gateway,
+                lat,
+                lon,
+                name,
+                capacity,
+                readsPerHour,
+                paused,
+                outOfService,
+                reports,
+                attributes,
+                otherAttributeChanges,
+                sameSensor,
+                device);
+    }
+
     /** Whether it takes any field from what is registered, or from the defaults. */
     public boolean leavesFieldsOut() {
         return Stream.of(name, capacity, readsPerHour, paused, outOfService, reports, attributes, device)

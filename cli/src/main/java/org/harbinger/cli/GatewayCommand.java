@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
+import org.harbinger.api.StationCounts;
 import org.harbinger.client.HarbingerClient;
 import org.harbinger.client.Pusher;
 import org.harbinger.gateway.Device;
@@ -153,10 +154,12 @@ final class GatewayCommand implements Callable<Integer> {
         Uploader uploader = uploaderOf(client);
         String gateway = idOr("gbfs", gbfs.url.toString());
         String token = ClusterOptions.token();
+        StationCounts counts = BadUsage.unlessUnderstood(() -> StationCounts.parse(gbfs.counts));
         FeedFollower follower = new FeedFollower(
                 gbfs.client(sourceTrusted),
-                token.isEmpty() ? null : new StationRegistrar(client.operator(token), gateway, gbfs.kind),
+                token.isEmpty() ? null : new StationRegistrar(client.operator(token), gateway, gbfs.kind, counts),
                 reading.idPrefix,
+                counts,
                 gbfs.ttl(),
                 uploader,
                 RealHost.CLOCK);

@@ -26,8 +26,15 @@ final class GbfsOptions {
             names = "--kind",
             paramLabel = "KIND",
             defaultValue = "bike-dock",
-            description = "What new stations are registered as.")
+            description = "What the bikes of new stations are registered as.")
     String kind;
+
+    @Option(
+            names = "--counts",
+            paramLabel = "LIST",
+            defaultValue = "bikes",
+            description = "Some of bikes, docks and ebikes. Each station gets a sensor for each.")
+    String counts;
 
     @Option(
             names = "--ttl-s",

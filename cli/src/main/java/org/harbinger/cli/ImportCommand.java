@@ -14,6 +14,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import org.harbinger.api.Kind;
+import org.harbinger.api.StationCounts;
+import org.harbinger.client.Operator;
 import org.harbinger.transfer.HistoryImport;
 import org.harbinger.transfer.ImportReport;
 import org.harbinger.transfer.RemoteRegistry;
@@ -57,6 +60,12 @@ final class ImportCommand implements Callable<Integer> {
     @Option(names = "--gateway", paramLabel = "ID", description = "For rows that name no gateway.")
     @Nullable
     String gateway;
+
+    @Option(
+            names = "--counts",
+            paramLabel = "LIST",
+            description = "For bike-share stations: some of bikes, docks and ebikes. Each row gets a sensor for each.")
+    String counts = "bikes";
 
     @Mixin
     FileOptions reading = new FileOptions();
@@ -174,7 +183,10 @@ final class ImportCommand implements Callable<Integer> {
         try (Writer out =
                 new BufferedWriter(new OutputStreamWriter(Files.newOutputStream(list), StandardCharsets.UTF_8))) {
             ImportReport report = new ImportReport(out);
-            cluster.asOperator(operator -> load(new RemoteRegistry(operator), report));
+            cluster.asOperator(operator -> {
+                addKinds(operator);
+                return load(new RemoteRegistry(operator), report);
+            });
             System.out.print((dryRun ? "Dry run: nothing was changed.\n" : "") + report.summary());
             listed = report.refused() > 0;
             System.out.print(listed ? "Every refused row is listed in " + list + "\n" : "");
@@ -205,6 +217,27 @@ final class ImportCommand implements Callable<Integer> {
                 "--history",
                 "is needed for --zone, --time-format, --convert and --retrain");
         BadUsage.unless(history || rows == null, "--history", "is needed for --rows");
+        BadUsage.unless(
+                stationCounts().equals(StationCounts.BIKES) || !history,
+                "--counts",
+                "cannot be used with --history; import each count by itself, with an --id-prefix such as docks:");
+    }
+
+    private StationCounts stationCounts() {
+        return BadUsage.unlessUnderstood(() -> StationCounts.parse(counts));
+    }
+
+    private void addKinds(Operator operator) {
+        for (Kind extra : stationCounts().extraKinds()) {
+            if (operator.kinds().join().stream().noneMatch(known -> known.name().equals(extra.name()))) {
+                BadUsage.unless(
+                        !dryRun,
+                        "--dry-run",
+                        "cannot check rows of the kind " + extra.name()
+                                + ", which only a real import adds; leave out --counts to check the file");
+                operator.putKind(extra).join();
+            }
+        }
     }
 
     private SensorImport.Swapped swapped() {
@@ -247,6 +280,7 @@ final class ImportCommand implements Callable<Integer> {
                                         positive),
                                 report,
                                 bar)
+                        .counting(stationCounts())
                         .run(source);
             }
             return report;

@@ -12,6 +12,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import org.harbinger.api.Area;
 import org.harbinger.api.Gateway;
@@ -29,6 +31,7 @@ import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
 import org.harbinger.api.Range;
 import org.harbinger.api.Sensor;
+import org.harbinger.api.StationCounts;
 import org.harbinger.gateway.TlsFiles;
 import org.harbinger.gateway.gbfs.FeedClient;
 import org.harbinger.gateway.gbfs.FeedException;
@@ -57,6 +60,7 @@ class GbfsFeedTest {
     private final HttpServer publisher =
             HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     private final OneServer server;
+    private StationCounts counts = StationCounts.BIKES;
     private long feedSeconds = Instant.now().getEpochSecond() - 100;
 
     GbfsFeedTest(@TempDir Path folder) throws IOException {
@@ -317,10 +321,112 @@ class GbfsFeedTest {
 
         URI url = URI.create("http://127.0.0.1:" + publisher.getAddress().getPort() + "/station_status");
         Uploader uploader = new Uploader(server.client.pusher(server.token)::push, RealHost.CLOCK);
-        new FeedFollower(new FeedClient(url, List.of(), TlsFiles.NONE), null, "p", null, uploader, RealHost.CLOCK)
+        new FeedFollower(
+                        new FeedClient(url, List.of(), TlsFiles.NONE),
+                        null,
+                        "p",
+                        counts,
+                        null,
+                        uploader,
+                        RealHost.CLOCK)
                 .round();
 
         assertThat(onlyLabel()).isEqualTo(Label.UNCHECKED);
+    }
+
+    @Test
+    void eachCountIsASensorAndAStationThatTakesNoReturnsHasNoFreeDock() throws Exception {
+        publishStationsWithCounts();
+        follower("station_status").round();
+        assertThat(state("p1").sensor().attributes()).isEmpty();
+
+        counts = StationCounts.parse("bikes,docks,ebikes");
+        follower("station_status").round();
+
+        assertThat(matches("bike-dock")).containsExactly("p1");
+        assertThat(matches("e-bikes")).containsExactly("ebikes:p1");
+        assertThat(matches("free-docks")).containsExactly("docks:p2");
+        assertThat(List.of("p1", "docks:p1", "ebikes:p1"))
+                .allSatisfy(id -> assertThat(state(id).sensor().attributes()).isEqualTo(Map.of("station", "p1")));
+        assertThat(state("docks:p2").sensor().readsPerHour()).isZero();
+        assertThat(state("ebikes:p1").reading().value()).isEqualTo(6);
+        assertThat(warnings).isEmpty();
+
+        publishStations("station_status", 60, counted(1, true, false));
+        follower("station_status").round();
+        assertThat(matches("free-docks"))
+                .as("a station that left while the gateway was down")
+                .isEmpty();
+        assertThat(matches("e-bikes")).containsExactly("ebikes:p1");
+    }
+
+    @Test
+    void anImportMakesTheSensorsThatAGatewayWithOnlyAKeyPushesTo(@TempDir Path folder) throws Exception {
+        publishStationsWithCounts();
+        server.operator.putGateways(List.of(Gateway.pushOnly("paris"))).join();
+        Path file = Files.writeString(folder.resolve("station_information.json"), files.get("station_information"));
+        try (Launched command = new Launched(
+                Map.of("HARBINGER_URL", server.url, "HARBINGER_TOKEN", server.token),
+                "import",
+                file.toString(),
+                "--kind=bike-dock",
+                "--gateway=paris",
+                "--id-prefix=p",
+                "--counts=docks,ebikes")) {
+            assertThat(command.awaitExit()).as(command::output).isZero();
+        }
+
+        URI url = URI.create("http://127.0.0.1:" + publisher.getAddress().getPort() + "/station_status");
+        Uploader uploader = new Uploader(server.client.pusher(server.token)::push, RealHost.CLOCK, warnings::add);
+        counts = StationCounts.parse("docks,ebikes");
+        new FeedFollower(
+                        new FeedClient(url, List.of(), TlsFiles.NONE),
+                        null,
+                        "p",
+                        counts,
+                        null,
+                        uploader,
+                        RealHost.CLOCK)
+                .round();
+
+        assertThat(warnings).isEmpty();
+        assertThat(matches("bike-dock")).isEmpty();
+        assertThat(matches("free-docks")).containsExactly("docks:p2");
+        assertThat(matches("e-bikes")).containsExactly("ebikes:p1");
+        assertThat(state("docks:p2").sensor().attributes()).containsEntry("station", "p2");
+    }
+
+    @Test
+    void aStationCannotSpeakForTheDocksOfAnother() {
+        assertThatThrownBy(() -> StationCounts.parse("bikes,docks").requireApart("docks:1"))
+                .hasMessageContaining("must not begin with docks:");
+    }
+
+    /** The first station only rents, and the second only takes returns. */
+    private void publishStationsWithCounts() {
+        publishStations("station_information", 60, place(1, ""), place(2, ""));
+        publishStations("station_status", 60, counted(1, true, false), counted(2, false, true));
+        publish(
+                "vehicle_types",
+                60,
+                "{'vehicle_types': [{'vehicle_type_id': 'e', 'form_factor': 'bicycle', 'propulsion_type': 'electric_assist'},"
+                        + " {'vehicle_type_id': 'h', 'form_factor': 'bicycle', 'propulsion_type': 'human'}]}");
+    }
+
+    private String counted(int id, boolean renting, boolean returning) {
+        return """
+                {'station_id': %d, 'num_vehicles_available': 9, 'num_docks_available': 11, 'is_renting': %b, 'is_returning': %b,
+                 'vehicle_types_available': [{'vehicle_type_id': 'e', 'count': 6}, {'vehicle_type_id': 'h', 'count': 3}],
+                 'last_reported': %d}""".formatted(id, renting, returning, feedSeconds);
+    }
+
+    private List<String> matches(String kind) {
+        Query query = Query.of(kind, Area.EVERYWHERE, Range.atLeast(1), Mode.RELIABLE);
+        var rows = server.client.search(query).join().rows();
+        return IntStream.range(0, rows.size())
+                .filter(row -> rows.label(row) == Label.PREDICTED_MATCH)
+                .mapToObj(rows::id)
+                .toList();
     }
 
     @Test
@@ -342,8 +448,9 @@ class GbfsFeedTest {
         URI url = URI.create("http://127.0.0.1:" + publisher.getAddress().getPort() + "/" + file);
         return new FeedFollower(
                 new FeedClient(url, List.of(), TlsFiles.NONE),
-                new StationRegistrar(server.operator, "paris", "bike-dock"),
+                new StationRegistrar(server.operator, "paris", "bike-dock", counts),
                 "p",
+                counts,
                 null,
                 new Uploader(server.client.pusher(server.token)::push, RealHost.CLOCK, log),
                 RealHost.CLOCK);

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.SensorDraft;
+import org.harbinger.api.StationCounts;
 import org.harbinger.client.Operator;
 import org.jspecify.annotations.Nullable;
 
@@ -94,6 +95,7 @@ public final class SensorImport {
     /** The rows that wait for another pass, by their position in the file. */
     private final BitSet putOff = new BitSet();
 
+    private StationCounts counts = StationCounts.BIKES;
     private int position;
     private long swapped;
     private long rows;
@@ -112,6 +114,12 @@ public final class SensorImport {
         this.sides = new Hemispheres(options.positive());
         this.devices = new DeviceRows<>(registry, heldBytes);
         this.extras = new ExtraColumns(options.attributes());
+    }
+
+    /** Takes each row for a bike-share station, which has a sensor for each of these counts. */
+    public SensorImport counting(StationCounts chosen) {
+        counts = chosen;
+        return this;
     }
 
     public void run(Source source) throws IOException {
@@ -161,14 +169,15 @@ public final class SensorImport {
             progress.at("Checking", ++rows, 0);
             try {
                 SensorDraft draft = Drafts.of(row, sides, null, options);
-                arrivals.add(draft.kind(), draft.lat(), draft.lon());
+                List<SensorDraft> sensors = counts.sensorsOf(draft);
+                sensors.forEach(sensor -> arrivals.add(sensor.kind(), sensor.lat(), sensor.lon()));
                 marked.note(row, draft);
                 if (options.dryRun()) {
                     devices.note(draft);
                 }
                 crowd.add(draft.lat(), draft.lon());
-                if (sample.size() < Operator.BATCH_ROWS) {
-                    sample.add(draft);
+                if (sample.size() + sensors.size() <= Operator.BATCH_ROWS) {
+                    sample.addAll(sensors);
                 }
                 if (!hashes.add(draft.id().hashCode())) {
                     repeatedHashes.add(draft.id().hashCode());
@@ -228,6 +237,7 @@ public final class SensorImport {
             placed = new Placed(row.line(), oriented(row, Drafts.of(row, sides, extras.of(row), options)));
             Drafts.requireId(row, idPrefix, options.allowedIds());
             marked.requireTrueId(placed.draft);
+            var _ = counts.sensorsOf(placed.draft);
             if (row.open() && !options.allowReplace()) {
                 registry.find(List.of(placed.draft.id())).values().forEach(sensor -> Drafts.requireUncut(row, sensor));
             }
@@ -254,10 +264,12 @@ public final class SensorImport {
     }
 
     private void enqueue(List<Placed> together, Pipeline pipeline) {
-        if (batch.size() + together.size() > Operator.BATCH_ROWS) {
+        if (batch.size() + together.size() * counts.chosen().size() > Operator.BATCH_ROWS) {
             send(pipeline);
         }
-        batch.addAll(together);
+        for (Placed row : together) {
+            counts.sensorsOf(row.draft).forEach(sensor -> batch.add(new Placed(row.line, sensor)));
+        }
     }
 
     /** An export holds places that a cluster had accepted, so it needs no option to import back. */
@@ -283,7 +295,10 @@ public final class SensorImport {
         batch.clear();
         pipeline.submit(() -> registry.putSensors(drafts, options.dryRun()), verdict -> {
             report.add(IdCollisionCheck.advised(verdict), lines);
-            progress.at("Loading", report.accepted() + report.refused() + copies, rows);
+            progress.at(
+                    "Loading",
+                    report.accepted() + report.refused() + copies,
+                    rows * counts.chosen().size());
         });
     }
 }

@@ -28,6 +28,7 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.SSLSocketFactory;
 import org.harbinger.api.Release;
+import org.harbinger.api.StationCounts;
 import org.harbinger.gateway.Authority;
 import org.harbinger.gateway.Header;
 import org.harbinger.gateway.TlsFiles;
@@ -77,13 +78,13 @@ public final class FeedClient {
     }
 
     /** It follows redirects itself, since the library would take the headers along to any server. */
-    FeedFile fetch(URI url) throws FeedException, InterruptedException {
+    FeedFile fetch(URI url, StationCounts counts) throws FeedException, InterruptedException {
         URI target = url;
         for (int redirects = 0; redirects <= 5; redirects++) {
             Response response = get(target);
             String location = response.header("Location");
             if (response.status / 100 != 3 || location.isEmpty()) {
-                return FeedFile.parse(target, bodyOf(target, response));
+                return FeedFile.parse(target, bodyOf(target, response), counts);
             }
             try {
                 target = target.resolve(location);

@@ -11,12 +11,14 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import org.harbinger.api.StationCounts;
 import org.harbinger.gateway.JsonValues;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -33,14 +35,14 @@ record FeedFile(URI url, JsonNode root, List<Entry> entries) {
 
     private static final Duration LONGEST_TTL = Duration.ofDays(1);
 
-    /** This many fit the heap that the manual gives a gateway. */
+    /** This many fit the heap that the manual gives a gateway. Several counts share them. */
     static final int MOST_STATIONS = 150_000;
 
     /** {@code id} is empty if it has none. */
     record Entry(String id, Station station) {}
 
     /** Reads one station at a time, since a tree of the whole file takes several times its bytes. */
-    static FeedFile parse(URI url, byte[] body) throws FeedException {
+    static FeedFile parse(URI url, byte[] body, StationCounts counts) throws FeedException {
         ObjectNode root = JsonMapper.shared().createObjectNode();
         List<Entry> entries = new ArrayList<>();
         try (JsonParser json = JsonMapper.shared().createParser(body)) {
@@ -52,7 +54,9 @@ record FeedFile(URI url, JsonNode root, List<Entry> entries) {
                 JsonToken first = json.nextToken();
                 if (path.equals("/data/stations") && first == JsonToken.START_ARRAY) {
                     root.withObjectProperty("data").putArray("stations");
-                    readEntries(url, json, entries);
+                    readEntries(url, json, counts, entries);
+                } else if (path.equals("/data/vehicle_types") && first == JsonToken.START_ARRAY) {
+                    readTypes(url, json, root.putArray(VehicleTypes.FILE));
                 } else if (path.equals("/ttl") || path.equals("/last_updated")) {
                     root.set(path.substring(1), json.<JsonNode>readValueAsTree());
                 } else if (path.matches("/data(/[^/]*)?/feeds")) {
@@ -67,14 +71,38 @@ record FeedFile(URI url, JsonNode root, List<Entry> entries) {
         return new FeedFile(url, root, entries);
     }
 
-    private static void readEntries(URI url, JsonParser json, List<Entry> entries) throws FeedException {
+    private static void readEntries(URI url, JsonParser json, StationCounts counts, List<Entry> entries)
+            throws FeedException {
+        List<String> names = Station.namesFor(counts);
+        int most = MOST_STATIONS / counts.chosen().size();
         while (json.nextToken() != JsonToken.END_ARRAY) {
-            if (entries.size() == MOST_STATIONS) {
-                throw new FeedException(url, "has over " + MOST_STATIONS + " stations");
+            if (entries.size() == most) {
+                throw new FeedException(
+                        url,
+                        "has over " + most + " stations"
+                                + (most < MOST_STATIONS ? "; run a gateway for each of the --counts" : ""));
             }
             JsonNode entry = json.readValueAsTree();
-            entries.add(new Entry(JsonValues.id(entry.path("station_id")), Station.of(entry)));
+            entries.add(new Entry(JsonValues.id(entry.path("station_id")), Station.of(entry, names)));
         }
+    }
+
+    private static void readTypes(URI url, JsonParser json, ArrayNode types) throws FeedException {
+        while (json.nextToken() != JsonToken.END_ARRAY) {
+            if (types.size() == VehicleTypes.MOST_TYPES) {
+                throw new FeedException(url, "has over " + VehicleTypes.MOST_TYPES + " types of vehicle");
+            }
+            if (json.<JsonNode>readValueAsTree() instanceof ObjectNode type) {
+                types.add(type.retain("vehicle_type_id", "form_factor", "propulsion_type"));
+            }
+        }
+    }
+
+    JsonNode vehicleTypes() throws FeedException {
+        if (!root.has(VehicleTypes.FILE)) {
+            throw new FeedException(url, "has no list at data.vehicle_types");
+        }
+        return root.path(VehicleTypes.FILE);
     }
 
     Duration ttl() {

@@ -3,13 +3,18 @@ package org.harbinger.gateway.gbfs;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletionException;
+import org.harbinger.api.Refusal;
+import org.harbinger.api.StationCounts;
+import org.harbinger.api.StationCounts.Count;
 import org.harbinger.gateway.push.Uploader;
 import org.harbinger.runtime.Clock;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +30,8 @@ public final class FeedFollower {
 
     private static final Duration FIRST_RETRY_PAUSE = Duration.ofSeconds(2);
 
-    private record Links(URI status, URI information) {}
+    private record Links(
+            URI status, URI information, @Nullable URI types) {}
 
     private final FeedClient client;
     private final @Nullable StationRegistrar registrar;
@@ -33,14 +39,19 @@ public final class FeedFollower {
     private final @Nullable Duration chosenTtl;
     private final Uploader uploader;
     private final Clock clock;
-    private final StationReadings readings = new StationReadings();
+    private final StationCounts counts;
+    private final VehicleTypes types = new VehicleTypes();
+    private final List<StationReadings> readings;
 
     /** Null until {@code gbfs.json} has been read, and after any failure, since the publisher may have moved its files. */
     private @Nullable Links links;
 
     private Duration statusTtl = FIRST_RETRY_PAUSE;
     private Set<String> lastStations = Set.of();
+
+    /** The sensors that may be pushed to, if there is a registrar. */
     private Set<String> registered = Set.of();
+
     private long informationDueNanos;
 
     /** Until then the publisher has asked not to be asked for {@code station_information}. */
@@ -60,12 +71,17 @@ public final class FeedFollower {
             FeedClient client,
             @Nullable StationRegistrar registrar,
             String idPrefix,
+            StationCounts counts,
             @Nullable Duration chosenTtl,
             Uploader uploader,
             Clock clock) {
         this.client = client;
         this.registrar = registrar;
         this.idPrefix = idPrefix;
+        this.counts = counts;
+        this.readings = counts.chosen().stream()
+                .map(count -> new StationReadings(new Counter(count, types)))
+                .toList();
         this.chosenTtl = chosenTtl;
         this.uploader = uploader;
         this.clock = clock;
@@ -108,7 +124,9 @@ public final class FeedFollower {
         } catch (FeedException failure) {
             // A publisher that cannot be reached has said nothing, and its counts grow old.
             if (!failure.mayPass()) {
-                uploader.save(readings.doubtAll());
+                uploader.save(readings.stream()
+                        .flatMap(ofCount -> ofCount.doubtAll().stream())
+                        .toList());
             }
             throw failure;
         }
@@ -117,11 +135,11 @@ public final class FeedFollower {
     private Duration saveCopy() throws FeedException, InterruptedException {
         FeedFile status = null;
         if (links == null) {
-            FeedFile first = client.fetch(client.start());
+            FeedFile first = client.fetch(client.start(), counts);
             links = linksOf(first);
             status = links.status.equals(client.start()) ? first : null;
         }
-        status = status == null ? client.fetch(links.status) : status;
+        status = status == null ? client.fetch(links.status, counts) : status;
         long fetchedNanos = clock.monotonicNanos();
         long fetchedMillis = clock.wallMillis();
         statusTtl = Objects.requireNonNullElse(chosenTtl, status.ttl());
@@ -130,24 +148,60 @@ public final class FeedFollower {
             register(registrar, links.information, stations.keySet());
         }
         lastStations = Set.copyOf(stations.keySet());
-        uploader.save(readings.read(
-                status,
-                stations,
-                id -> registrar == null || registered.contains(id) ? idPrefix + id : null,
-                fetchedMillis,
-                uploader::refuse));
+        if (countsEbikes()) {
+            URI url = links.types;
+            types.refresh(stations.values(), () -> fetchTypes(url), fetchedNanos);
+        }
+        List<Uploader.Entry> entries = new ArrayList<>();
+        for (StationReadings ofCount : readings) {
+            entries.addAll(ofCount.read(
+                    status, stations, id -> sensorOf(ofCount.count(), id), fetchedMillis, uploader::refuse));
+        }
+        uploader.save(entries);
         hasWorked = true;
-        if (registrar != null && readings.absenceMillis() > 0) {
-            doubtStationsThatLeftBeforeTheStart(registrar);
+        long absenceMillis = readings.getFirst().absenceMillis();
+        if (registrar != null && absenceMillis > 0) {
+            doubtStationsThatLeftBeforeTheStart(registrar, absenceMillis);
         }
         return statusTtl.minusNanos(clock.monotonicNanos() - fetchedNanos);
     }
 
-    private void doubtStationsThatLeftBeforeTheStart(StationRegistrar registrar) throws InterruptedException {
+    private boolean countsEbikes() {
+        return counts.chosen().contains(Count.EBIKES);
+    }
+
+    private FeedFile fetchTypes(@Nullable URI url) throws FeedException, InterruptedException {
+        if (url == null) {
+            throw new FeedException(client.start(), "lists no " + VehicleTypes.FILE);
+        }
+        return client.fetch(url, counts);
+    }
+
+    /** Null if the station's count must not be pushed. */
+    private @Nullable String sensorOf(Count count, String station) {
+        String sensor = count.sensorOf(idPrefix + station);
+        return isApart(station) && (registrar == null || registered.contains(sensor)) ? sensor : null;
+    }
+
+    private boolean isApart(String station) {
         try {
-            uploader.save(registrar.moreOwnStations(idPrefix).stream()
-                    .filter(id -> !lastStations.contains(id) || !registered.contains(id))
-                    .map(id -> StationReadings.doubt(id, idPrefix + id, readings.absenceMillis()))
+            counts.requireApart(idPrefix + station);
+            return true;
+        } catch (Refusal why) {
+            uploader.refuse("Station " + station, "names no sensor: its " + why.getMessage());
+            return false;
+        }
+    }
+
+    private void doubtStationsThatLeftBeforeTheStart(StationRegistrar registrar, long absenceMillis)
+            throws InterruptedException {
+        try {
+            Set<String> absent = new HashSet<>(registrar.moreOwnSensors(idPrefix));
+            if (!absent.isEmpty()) {
+                lastStations.forEach(id -> counts.chosen().forEach(count -> absent.remove(sensorOf(count, id))));
+            }
+            uploader.save(absent.stream()
+                    .map(sensor -> StationReadings.doubt(sensor, sensor, absenceMillis))
                     .toList());
         } catch (CompletionException failure) {
             carryOnAfter(failure);
@@ -156,7 +210,9 @@ public final class FeedFollower {
 
     /** {@code station_information} often has a ttl of a day, and a station should not wait that long. */
     private boolean hasNewStation(Set<String> stations) {
-        return stations.stream().anyMatch(id -> !registered.contains(id) && !lastStations.contains(id));
+        return stations.stream()
+                .anyMatch(id -> !lastStations.contains(id)
+                        && counts.chosen().stream().anyMatch(count -> sensorOf(count, id) == null));
     }
 
     /** The cluster changes while the feed does not: a refusal may pass, and a restore may lose a station. */
@@ -189,7 +245,7 @@ public final class FeedFollower {
     private Duration describe(StationRegistrar registrar, URI url, Set<String> withStatus)
             throws FeedException, InterruptedException {
         try {
-            FeedFile information = client.fetch(url);
+            FeedFile information = client.fetch(url, counts);
             Map<String, Station> stations = information.stations(uploader::refuse);
             registrar.describe(stations, withStatus, idPrefix, uploader::refuse);
             Set<String> unlisted = new TreeSet<>(withStatus);
@@ -223,9 +279,14 @@ public final class FeedFollower {
             String url = client.start().toString();
             return new Links(
                     URI.create(url.replace(FeedFile.INFORMATION, FeedFile.STATUS)),
-                    URI.create(url.replace(FeedFile.STATUS, FeedFile.INFORMATION)));
+                    URI.create(url.replace(FeedFile.STATUS, FeedFile.INFORMATION)),
+                    URI.create(url.replace(FeedFile.STATUS, VehicleTypes.FILE)
+                            .replace(FeedFile.INFORMATION, VehicleTypes.FILE)));
         }
-        return new Links(link(first, FeedFile.STATUS), link(first, FeedFile.INFORMATION));
+        return new Links(
+                link(first, FeedFile.STATUS),
+                link(first, FeedFile.INFORMATION),
+                countsEbikes() ? first.link(VehicleTypes.FILE).orElse(null) : null);
     }
 
     private static URI link(FeedFile discovery, String name) throws FeedException {

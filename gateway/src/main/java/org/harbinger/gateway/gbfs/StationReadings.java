@@ -12,14 +12,14 @@ import org.harbinger.api.Kind;
 import org.harbinger.api.Names;
 import org.harbinger.api.PushedReading;
 import org.harbinger.api.Refusal;
+import org.harbinger.api.StationCounts.Count;
 import org.harbinger.gateway.JsonValues;
 import org.harbinger.gateway.Unusable;
 import org.harbinger.gateway.push.Uploader;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
 
 /**
- * Turns each copy of {@code station_status} into readings. They are dated by the feed and never by the fetch, so a
+ * Turns each copy of {@code station_status} into the readings of one count. They are dated by the feed and never by the fetch, so a
  * frozen feed or a silent station grows old, however often it is fetched.
  *
  * <p>Each copy states every station again, as of that copy. The cluster keeps the latest statement, so nothing here must outlast a restart.
@@ -61,6 +61,7 @@ final class StationReadings {
         }
     }
 
+    private final Counter counter;
     private final Map<String, Sent> lastSent = new HashMap<>();
 
     /** Each station's last report that was far ahead. It must not turn fresh when its time comes. */
@@ -75,6 +76,14 @@ final class StationReadings {
 
     /** The newest report that has come while {@code last_updated} stood still. */
     private long provenMillis;
+
+    StationReadings(Counter counter) {
+        this.counter = counter;
+    }
+
+    Count count() {
+        return counter.count();
+    }
 
     /**
      * A station that has not changed gives the same reading again. That is harmless, and mends a cluster that lost it to a restore.
@@ -165,7 +174,7 @@ final class StationReadings {
 
     private Statement statementOf(String id, Station station, @Nullable Sent last, long updatedMillis, long nowMillis)
             throws Unusable {
-        if (!isOn(station, "is_installed") || !isOn(station, "is_renting")) {
+        if (!counter.isOpen(station)) {
             // A closure is the publisher's statement. The station itself has often been silent for weeks.
             return new Statement(Double.NaN, updatedMillis);
         }
@@ -269,13 +278,7 @@ final class StationReadings {
     }
 
     private Statement countOf(String id, Station station, long nowMillis) throws Unusable {
-        String count = station.path("num_vehicles_available").isMissingNode()
-                ? "num_bikes_available"
-                : "num_vehicles_available";
-        double value = JsonValues.number(station.path(count));
-        if (!Double.isFinite(value)) {
-            throw new Unusable("has no number in " + count);
-        }
+        double value = counter.valueAt(station);
         long reportedMillis =
                 reportedMillis(station).orElseThrow(() -> new Unusable("has no time since 2000 in last_reported"));
         if (isMisdated(id, reportedMillis, nowMillis)) {
@@ -294,17 +297,6 @@ final class StationReadings {
                         && statement.statedMillis - last.dateMillis <= FEED_LAG_MILLIS
                 ? last.dateMillis
                 : Math.min(statement.statedMillis, latestMillis);
-    }
-
-    /** Version 1 has 1 and 0, and some publishers quote their flags or leave them out. */
-    private static boolean isOn(Station station, String name) throws Unusable {
-        JsonNode member = station.path(name);
-        return switch (member.isString() ? member.stringValue() : member.toString()) {
-            case "true", "1" -> true;
-            case "false", "0" -> false;
-            case String _ when member.isMissingNode() -> true;
-            default -> throw new Unusable("has neither true nor false in " + name);
-        };
     }
 
     private static OptionalLong reportedMillis(Station station) {

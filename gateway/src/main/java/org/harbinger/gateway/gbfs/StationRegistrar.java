@@ -12,11 +12,14 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.harbinger.api.Gateway;
+import org.harbinger.api.Kind;
 import org.harbinger.api.Names;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.SameGateway;
 import org.harbinger.api.Sensor;
 import org.harbinger.api.SensorDraft;
+import org.harbinger.api.StationCounts;
+import org.harbinger.api.StationCounts.Count;
 import org.harbinger.client.Operator;
 import org.harbinger.gateway.JsonValues;
 import org.harbinger.wire.BulkReport;
@@ -26,7 +29,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a feed's stations registered. It changes only the sensors of its own gateway, and only their name, place and capacity. Two
+ * Keeps a feed's stations registered. It changes only the sensors of its own gateway, and only their name, place, capacity and station. Two
  * systems often both number their stations from 1, so an id that belongs to some other sensor gets no readings.
  */
 public final class StationRegistrar {
@@ -35,33 +38,37 @@ public final class StationRegistrar {
     /** Another gateway's sensor with a station's id is that station if it is this close, as after an import of the same feed. */
     private static final double SAME_PLACE_METERS = 50;
 
-    private static final int BATCH_STATIONS = 5_000;
+    private static final int BATCH_SENSORS = 5_000;
 
     /** So that a cluster with millions of other sensors does not hold up the counts. */
     private static final int MOST_PAGES_AT_ONCE = 10;
 
-    /** The last usable description of each station that either file still has. */
-    private final Map<String, SensorDraft> described = new HashMap<>();
+    /** The sensors of each station that either file still has, by its last usable description. */
+    private final Map<String, List<SensorDraft>> described = new HashMap<>();
 
     private final Operator operator;
     private final String gateway;
     private final String kind;
+    private final StationCounts counts;
 
     private @Nullable String listingCursor;
     private boolean hasListedAll;
 
-    public StationRegistrar(Operator operator, String gateway, String kind) {
+    /** {@code kind} is that of the sensors that count bikes. */
+    public StationRegistrar(Operator operator, String gateway, String kind, StationCounts counts) {
         this.operator = operator;
         this.gateway = gateway;
         this.kind = kind;
+        this.counts = counts;
     }
 
-    /** Checks the kind, and adds the gateway if it is new. */
+    /** Checks the kind of the bikes, and adds the other kinds and the gateway if they are new. */
     void prepare() {
-        Refusal.require(
-                operator.kinds().join().stream().anyMatch(known -> known.name().equals(kind)),
-                "--kind",
-                kind + " is not known; add it with 'harbinger kinds put'");
+        List<String> kinds = operator.kinds().join().stream().map(Kind::name).toList();
+        Refusal.require(kinds.contains(kind), "--kind", kind + " is not known; add it with 'harbinger kinds put'");
+        counts.extraKinds().stream()
+                .filter(extra -> !kinds.contains(extra.name()))
+                .forEach(extra -> operator.putKind(extra).join());
         if (operator.gateways().join().stream().noneMatch(known -> known.id().equals(gateway))) {
             operator.putGateways(List.of(Gateway.pushOnly(gateway))).join();
         }
@@ -78,7 +85,10 @@ public final class StationRegistrar {
             try {
                 described.put(
                         id,
-                        named(draftOf(idPrefix + id, station), station, why -> problems.accept("Station " + id, why)));
+                        counts.sensorsOf(named(
+                                draftOf(idPrefix + id, station),
+                                station,
+                                why -> problems.accept("Station " + id, why))));
             } catch (Refusal why) {
                 problems.accept("Station " + id, "cannot be registered or changed: " + why.getMessage());
             }
@@ -86,20 +96,20 @@ public final class StationRegistrar {
     }
 
     /**
-     * The next of the stations that the cluster has for this gateway, by their ids in the feed. Each is given once in a process's life.
+     * The next of this feed's sensors that the cluster has for this gateway. Each is given once in a process's life.
      *
      * @throws CompletionException if the cluster does not answer
      */
-    List<String> moreOwnStations(String idPrefix) {
+    List<String> moreOwnSensors(String idPrefix) {
         List<String> ids = new ArrayList<>();
         String cursor = listingCursor;
         for (int pages = 0; pages < MOST_PAGES_AT_ONCE && !hasListedAll; pages++) {
             SensorState.Page page =
-                    operator.listSensors(cursor, BATCH_STATIONS, false).join();
+                    operator.listSensors(cursor, BATCH_SENSORS, false).join();
             page.sensors().stream()
                     .map(SensorState::sensor)
-                    .filter(sensor -> isOwn(sensor) && sensor.id().startsWith(idPrefix))
-                    .forEach(sensor -> ids.add(sensor.id().substring(idPrefix.length())));
+                    .filter(sensor -> isOwn(sensor, idPrefix))
+                    .forEach(sensor -> ids.add(sensor.id()));
             cursor = page.nextCursor();
             hasListedAll = cursor == null;
         }
@@ -107,8 +117,11 @@ public final class StationRegistrar {
         return ids;
     }
 
-    private boolean isOwn(Sensor sensor) {
-        return sensor.gateway().equals(gateway) && sensor.kind().equals(kind);
+    private boolean isOwn(Sensor sensor, String idPrefix) {
+        return sensor.gateway().equals(gateway)
+                && counts.chosen().stream()
+                        .anyMatch(count -> sensor.kind().equals(count.kind(kind))
+                                && sensor.id().startsWith(count.sensorOf(idPrefix)));
     }
 
     boolean describesAll(Set<String> ids) {
@@ -116,40 +129,49 @@ public final class StationRegistrar {
     }
 
     /**
-     * Registers what is new or has changed, and gives the ids of the stations whose sensors may be pushed to. The cluster decides that, so
+     * Registers what is new or has changed, and gives the ids of the sensors that may be pushed to. The cluster decides that, so
      * this gateway's sensor needs no description.
      *
      * @throws CompletionException if the cluster does not answer
      */
     Set<String> register(Set<String> withStatus, String idPrefix, BiConsumer<String, String> problems) {
-        List<String> ids = Stream.concat(
-                        described.keySet().stream(),
-                        withStatus.stream().filter(id -> !described.containsKey(id) && isId(idPrefix + id)))
+        List<String> ids = Stream.concat(described.keySet().stream(), withStatus.stream())
+                .distinct()
                 .toList();
+        int batchStations = BATCH_SENSORS / counts.chosen().size();
         Set<String> usable = new HashSet<>();
-        for (int from = 0; from < ids.size(); from += BATCH_STATIONS) {
+        for (int from = 0; from < ids.size(); from += batchStations) {
             Map<String, @Nullable SensorDraft> drafts = new HashMap<>();
-            ids.subList(from, Math.min(ids.size(), from + BATCH_STATIONS))
-                    .forEach(id -> drafts.put(idPrefix + id, described.get(id)));
-            register(
-                            drafts,
-                            (sensor, why) -> problems.accept(
-                                    "Station " + sensor.substring(idPrefix.length()),
-                                    "cannot be registered or changed: " + why))
-                    .forEach(sensor -> usable.add(sensor.substring(idPrefix.length())));
+            Map<String, String> stationOf = new HashMap<>();
+            for (String id : ids.subList(from, Math.min(ids.size(), from + batchStations))) {
+                for (Count count : counts.chosen()) {
+                    String sensor = count.sensorOf(idPrefix + id);
+                    if (isId(sensor, idPrefix + id)) {
+                        stationOf.put(sensor, id);
+                        drafts.put(sensor, null);
+                    }
+                }
+                described.getOrDefault(id, List.of()).forEach(draft -> drafts.put(draft.id(), draft));
+            }
+            usable.addAll(registerSensors(
+                    drafts,
+                    idPrefix,
+                    (sensor, why) -> problems.accept(
+                            "Station " + stationOf.get(sensor), "cannot be registered or changed: " + why)));
         }
         return usable;
     }
 
-    /** The same, by the ids of sensors. */
-    private Set<String> register(Map<String, @Nullable SensorDraft> drafts, BiConsumer<String, String> refusals) {
+    /** The same, for these sensors. One that has no description has a null draft. */
+    private Set<String> registerSensors(
+            Map<String, @Nullable SensorDraft> drafts, String idPrefix, BiConsumer<String, String> refusals) {
         Set<String> usable = new HashSet<>();
         List<SensorDraft> changes = new ArrayList<>();
         for (SensorState state :
                 operator.sensors(List.copyOf(drafts.keySet()), false).join()) {
             Sensor old = state.sensor();
             SensorDraft draft = drafts.remove(old.id());
-            boolean isOwn = isOwn(old);
+            boolean isOwn = isOwn(old, idPrefix);
             if (draft != null && (!draft.couldBe(old) || (!isOwn && draft.metersFrom(old) > SAME_PLACE_METERS))) {
                 refusals.accept(
                         draft.id(),
@@ -202,7 +224,7 @@ public final class StationRegistrar {
         // GBFS defines a valet station's capacity as unlimited.
         double capacity =
                 station.path("is_valet_station").asBoolean(false) ? 0 : JsonValues.number(station.path("capacity"));
-        return draft(id, lat, lon, null, capacity >= 0 ? Integer.valueOf((int) capacity) : null, null)
+        return draft(id, lat, lon, null, capacity >= 0 ? Integer.valueOf((int) capacity) : null)
                 .checked();
     }
 
@@ -214,8 +236,7 @@ public final class StationRegistrar {
                             draft.lat(),
                             draft.lon(),
                             JsonValues.id(station.path("name")).strip(),
-                            draft.capacity(),
-                            null)
+                            draft.capacity())
                     .checked();
         } catch (Refusal why) {
             problems.accept("cannot be given its name: " + why.getMessage());
@@ -223,9 +244,10 @@ public final class StationRegistrar {
         }
     }
 
-    private static boolean isId(String text) {
+    private boolean isId(String sensor, String station) {
         try {
-            Names.requireId("id", text);
+            Names.requireId("id", sensor);
+            counts.requireApart(station);
             return true;
         } catch (Refusal _) {
             return false;
@@ -233,17 +255,24 @@ public final class StationRegistrar {
     }
 
     private SensorDraft neverContacted(SensorDraft draft) {
-        return draft(draft.id(), draft.lat(), draft.lon(), draft.name(), draft.capacity(), 0);
+        return new SensorDraft(
+                draft.id(),
+                draft.kind(),
+                gateway,
+                draft.lat(),
+                draft.lon(),
+                draft.name(),
+                draft.capacity(),
+                0,
+                null,
+                null,
+                null,
+                null,
+                draft.attributeChanges(),
+                true);
     }
 
-    private SensorDraft draft(
-            String id,
-            double lat,
-            double lon,
-            @Nullable String name,
-            @Nullable Integer capacity,
-            @Nullable Integer readsPerHour) {
-        return new SensorDraft(
-                id, kind, gateway, lat, lon, name, capacity, readsPerHour, null, null, null, null, null, true);
+    private SensorDraft draft(String id, double lat, double lon, @Nullable String name, @Nullable Integer capacity) {
+        return new SensorDraft(id, kind, gateway, lat, lon, name, capacity, null, null, null, null, null, null, true);
     }
 }

@@ -14,6 +14,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
+import org.harbinger.api.StationCounts;
 import org.harbinger.gateway.Authority;
 import org.harbinger.gateway.Header;
 import org.harbinger.gateway.TlsFiles;
@@ -60,8 +61,8 @@ class FeedClientTest {
         try {
             FeedClient client =
                     new FeedClient(URI.create("http://feed_cache/a"), Header.parseLines("X-Key: k"), TlsFiles.NONE);
-            client.fetch(URI.create("http://feed_cache:80/b"));
-            client.fetch(URI.create("http://other_cache/b"));
+            client.fetch(URI.create("http://feed_cache:80/b"), StationCounts.BIKES);
+            client.fetch(URI.create("http://other_cache/b"), StationCounts.BIKES);
         } finally {
             ProxySelector.setDefault(usual);
             server.stop(0);
@@ -101,7 +102,7 @@ class FeedClientTest {
     }
 
     private static void fetch(String url) throws Exception {
-        new FeedClient(URI.create(url), List.of(), TlsFiles.NONE).fetch(URI.create(url));
+        new FeedClient(URI.create(url), List.of(), TlsFiles.NONE).fetch(URI.create(url), StationCounts.BIKES);
     }
 
     /** Gives the request's first line. */

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.harbinger.api.PushedReading;
+import org.harbinger.api.StationCounts;
 import org.harbinger.gateway.SetClock;
 import org.harbinger.gateway.push.Uploader;
 import org.junit.jupiter.api.Tag;
@@ -20,7 +21,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StationReadingsTest {
     private static final long NOW = SetClock.START_MILLIS / 1000;
 
-    private final StationReadings readings = new StationReadings();
+    private final StationReadings readings =
+            new StationReadings(new Counter(StationCounts.Count.BIKES, new VehicleTypes()));
     private final List<String> problems = new ArrayList<>();
     private long nowSeconds = NOW;
 
@@ -238,7 +240,8 @@ class StationReadingsTest {
         String json = "{'last_updated': %d, 'data': {'stations': [%s]}}".formatted(updated, stations);
         FeedFile file = FeedFile.parse(
                 URI.create("http://feed/status?key=sesame"),
-                json.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
+                json.replace('\'', '"').getBytes(StandardCharsets.UTF_8),
+                StationCounts.BIKES);
         BiConsumer<String, String> log = (subject, predicate) -> problems.add(subject + " " + predicate);
         return readings.read(file, file.stations(log), id -> id, 1000 * nowSeconds, log).stream()
                 .map(Uploader.Entry::reading)
