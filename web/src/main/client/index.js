@@ -29,7 +29,8 @@ export class HarbingerClient {
   async search(asked, { signal } = {}) {
     const query = copyOf(asked);
     // It may be text. One that is no wait at all is for the server to refuse.
-    const waitMs = Math.max(0, Number(query.wait_ms ?? (query.mode === "count" ? 0 : 1000)) || 0);
+    const askedMs = query.demand === "none" ? 0 : (query.wait_ms ?? (query.mode === "count" ? 0 : 1000));
+    const waitMs = Math.max(0, Number(askedMs) || 0);
     /**
      * A repeat waits for what is left, but never for 0: that is another search, which takes forecasts for readings.
      * @param {number} spentMs
@@ -168,7 +169,10 @@ function bodyOf({ intersects, buffer_m }) {
  * @param {Query} query
  */
 function pathOf(call, { where = {}, ...rest }) {
-  const filters = Object.entries(where).map(([key, value]) => [`where.${key}`, value]);
+  // Only JSON can spell a value with a comma in a list, or a key that ends in ".in".
+  const filters = Object.entries(where).some(([key, value]) => Array.isArray(value) || key.endsWith(".in"))
+    ? [["where", JSON.stringify(where)]]
+    : Object.entries(where).map(([key, value]) => [`where.${key}`, value]);
   const others = Object.entries({ ...rest, intersects: undefined, buffer_m: undefined });
   return `/v1/${call}?${parameters([...others, ...filters])}`;
 }

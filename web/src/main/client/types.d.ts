@@ -29,8 +29,10 @@ export interface Query {
   fields?: (keyof Candidate)[];
   /** With "count", an answer has no `rejected` list. With "places", its entries have `lat` and `lon`. */
   rejected?: "count" | "places";
-  /** Only sensors with these attributes are in scope. */
-  where?: Record<string, string>;
+  /** Only sensors with these attributes are in scope. A list takes any of its values. */
+  where?: Record<string, string | string[]>;
+  /** With "none", it causes no read, now or later. */
+  demand?: "usual" | "none";
   limit?: number;
   cursor?: string;
 }
@@ -91,6 +93,8 @@ export interface Answer {
   expected_matches: number;
   /** The time that the probabilities are for, if the query had `in_s` or `at`. Every page has the first one's. */
   forecast_for?: string;
+  /** For the app's developer, as when no sensor in the area has an attribute that the query names. */
+  warnings?: string[];
   sent_at: string;
 }
 

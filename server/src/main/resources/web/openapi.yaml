@@ -41,7 +41,8 @@ paths:
       - {name: at, in: query, schema: {type: string, format: date-time}, description: "Asks about a time in the next hour. One that is over 5 s past is refused."}
       - {name: fields, in: query, schema: {type: string}, description: "The members of each row, such as id,label,probability. The id always comes, and a verified label brings verified_for_ms. By default, all but name, attributes, expected, low and high. Rejected sensors get those last three too, and lat and lon if they are named."}
       - {name: rejected, in: query, schema: {enum: [list, places, count], default: list}, description: "count leaves out the list of rejected sensors. places gives them their lat and lon; the binary forms need it even if fields names those."}
-      - {name: where, in: query, schema: {type: string}, description: 'Only sensors with all of these attributes, as a JSON object such as {"accessible": "yes"}. They are compared exactly. By hand, `where.accessible=yes` is shorter and means the same.'}
+      - {name: where, in: query, schema: {type: string}, description: 'Only sensors with all of these attributes, as a JSON object such as {"accessible": "yes"}. They are compared exactly. By hand, `where.accessible=yes` is shorter and means the same. A list takes any of its values, as in {"zone": ["a", "b"]} or `where.zone.in=a,b`. Lists may have 100 values and 2,048 bytes in all.'}
+      - {name: demand, in: query, schema: {enum: [usual, none], default: usual}, description: "With none, it causes no read, now or later, and so never waits."}
     get:
       operationId: search
       tags: [Search]
@@ -112,6 +113,7 @@ paths:
       - {name: fields, in: query, schema: {type: string}, description: "The members of each row, as in a search"}
       - {name: rejected, in: query, schema: {enum: [list, places, count], default: list}, description: "count leaves the rejected sensors out of the snapshot, but not out of changes. places gives them their lat and lon."}
       - {name: where, in: query, schema: {type: string}, description: "Only sensors with these attributes, as in a search"}
+      - {name: demand, in: query, schema: {enum: [usual, none], default: usual}, description: "With none, it causes no read, now or later, and so never waits."}
     get:
       tags: [Search]
       operationId: watch
@@ -914,6 +916,7 @@ components:
         missing: {type: array, items: {type: array, items: {type: number}}, description: "Boxes (west, south, east, north) for which no current replica answered"}
         next: {type: [string, "null"], description: "The next page's path and query"}
         counted_for_ms: {type: integer, description: "How long the verified matches in the counts last that no row gives a time for, counted from when the request reached the server. Absent if there are none."}
+        warnings: {type: array, items: {type: string}, description: "On a first page, one for each attribute that the search names and no sensor of its kind in its area has"}
         page_rows: {type: integer, description: "On one page of several, how many rows it lists"}
         forecast_for: {type: string, format: date-time, description: "Only with in_s or at: the time that the probabilities are for. Every page has the first page's. Nothing is then verified."}
         sent_at: {type: string, format: date-time}

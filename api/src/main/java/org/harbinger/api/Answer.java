@@ -29,7 +29,8 @@ public record Answer(
         long sentAtMillis,
         OptionalLong countedUntilNanos,
         int kindMaxAgeSeconds,
-        OptionalLong forecastForMillis) {
+        OptionalLong forecastForMillis,
+        Extras extras) {
 
     public Answer(
             Counts counts,
@@ -49,7 +50,8 @@ public record Answer(
                 sentAtMillis,
                 OptionalLong.empty(),
                 0,
-                OptionalLong.empty());
+                OptionalLong.empty(),
+                Extras.NONE);
     }
 
     /**
@@ -86,7 +88,8 @@ public record Answer(
                 sentAtMillis,
                 until,
                 kindMaxAgeSeconds,
-                forecastForMillis);
+                forecastForMillis,
+                extras);
     }
 
     /** This answer, whose verified matches that are counted and not listed may run out at {@code nanos}. */
@@ -105,7 +108,8 @@ public record Answer(
                 sentAtMillis,
                 OptionalLong.of(nanos),
                 kindMaxAgeSeconds,
-                forecastForMillis);
+                forecastForMillis,
+                extras);
     }
 
     /** This answer, with no word on whether the sensors of some areas are in it. */
@@ -120,7 +124,8 @@ public record Answer(
                 sentAtMillis,
                 countedUntilNanos,
                 kindMaxAgeSeconds,
-                forecastForMillis);
+                forecastForMillis,
+                extras);
     }
 
     public Answer withKindMaxAgeSeconds(int seconds) {
@@ -134,7 +139,8 @@ public record Answer(
                 sentAtMillis,
                 countedUntilNanos,
                 seconds,
-                forecastForMillis);
+                forecastForMillis,
+                extras);
     }
 
     public Answer withForecastFor(OptionalLong unixMillis) {
@@ -148,7 +154,8 @@ public record Answer(
                 sentAtMillis,
                 countedUntilNanos,
                 kindMaxAgeSeconds,
-                unixMillis);
+                unixMillis,
+                extras);
     }
 
     public Answer sentAt(long unixMillis) {
@@ -162,6 +169,22 @@ public record Answer(
                 unixMillis,
                 countedUntilNanos,
                 kindMaxAgeSeconds,
-                forecastForMillis);
+                forecastForMillis,
+                extras);
+    }
+
+    public Answer withExtras(Extras others) {
+        return new Answer(
+                counts,
+                expectedMatches,
+                rows,
+                complete,
+                missing,
+                nextCursor,
+                sentAtMillis,
+                countedUntilNanos,
+                kindMaxAgeSeconds,
+                forecastForMillis,
+                others);
     }
 }

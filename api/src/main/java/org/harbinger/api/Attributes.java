@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Short texts kept with a sensor, by key. It is an immutable map in order of key, packed in one array: for each entry
@@ -135,6 +136,17 @@ public final class Attributes extends AbstractMap<String, String> {
             }
         }
         return true;
+    }
+
+    /** A copy of one key's value, or null if it has no such key. */
+    public byte @Nullable [] valueUtf8(byte[] keyUtf8) {
+        for (int at = 0; at < packed.length; at = endOfEntry(packed, at)) {
+            int value = endOfText(packed, at);
+            if (Arrays.equals(packed, at + 1, value, keyUtf8, 0, keyUtf8.length)) {
+                return Arrays.copyOfRange(packed, value + 1, endOfText(packed, value));
+            }
+        }
+        return null;
     }
 
     private static int endOfEntry(byte[] packed, int at) {

@@ -1,7 +1,10 @@
 package org.harbinger.api;
 
+import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param where only sensors with each of these attributes are in scope
  * @param slackMeters in {@link Mode#TOP}, the app will take a match this much farther than the nearest, if that spares a read
  * @param later the time that the chances are for; null for now. Nothing is verified for a later time.
+ * @param whereIn only sensors with one of the given values for each of these keys are in scope
+ * @param makesDemand false if it must cause no read, now or later. It then never waits.
  */
 public record Query(
         String kind,
@@ -31,7 +36,9 @@ public record Query(
         Projection projection,
         Attributes where,
         double slackMeters,
-        @Nullable LaterTime later) {
+        @Nullable LaterTime later,
+        Choices whereIn,
+        boolean makesDemand) {
     public static final int DEFAULT_WAIT_MILLIS = 1000;
     public static final int MAX_WAIT_MILLIS = 4000;
     public static final double DEFAULT_CONFIDENCE = 0.9;
@@ -58,6 +65,15 @@ public record Query(
         if (maxAgeSeconds != null) {
             Kind.requireMaxAge(maxAgeSeconds);
         }
+        if (!whereIn.isEmpty()) {
+            for (String key : where.keySet()) {
+                Refusal.require(
+                        !whereIn.byKey().containsKey(key),
+                        "where." + key + ".in",
+                        "cannot be used together with where." + key);
+            }
+        }
+        waitMillis = makesDemand ? waitMillis : 0;
     }
 
     public Query(
@@ -84,7 +100,9 @@ public record Query(
                 Projection.USUAL,
                 Attributes.NONE,
                 0,
-                null);
+                null,
+                Choices.NONE,
+                true);
     }
 
     public static Query of(String kind, Area area, Range range, Mode mode) {
@@ -136,6 +154,24 @@ public record Query(
         return with(draft -> draft.where = Attributes.of(attributes));
     }
 
+    public Query withWhereIn(Map<String, ? extends Collection<String>> values) {
+        return with(draft -> draft.whereIn = Choices.of(values));
+    }
+
+    /** The same search, which causes no read, now or later. */
+    public Query withoutDemand() {
+        return with(draft -> draft.makesDemand = false);
+    }
+
+    /** The attributes that it names, each once. */
+    public List<String> attributeKeys() {
+        if (where.isEmpty() && whereIn.isEmpty()) {
+            return List.of();
+        }
+        return Stream.concat(where.keySet().stream(), whereIn.byKey().keySet().stream())
+                .toList();
+    }
+
     public Query withSlackMeters(double slackMeters) {
         return with(draft -> draft.slackMeters = slackMeters);
     }
@@ -171,6 +207,9 @@ public record Query(
         @Nullable
         LaterTime later = later();
 
+        Choices whereIn = whereIn();
+        boolean makesDemand = makesDemand();
+
         Query toQuery() {
             return new Query(
                     kind,
@@ -186,7 +225,9 @@ public record Query(
                     projection,
                     where,
                     slackMeters,
-                    later);
+                    later,
+                    whereIn,
+                    makesDemand);
         }
     }
 

@@ -38,7 +38,8 @@ final class QueryOptions {
             List.of("wait_ms", "MS", "How long to wait for sensors, from 0 to 4000."),
             List.of("slack_m", "METERS", "With --mode top, take a match this much farther if that spares a read."),
             List.of("max_age_s", "SECONDS", "Read a sensor whose last reading is older, or else leave it unchecked."),
-            List.of("where", "KEY=VALUE,...", "Only sensors with these attributes."),
+            List.of("where", "KEY=VALUE,...", "Only sensors with these attributes. KEY.in=A,B takes either value."),
+            List.of("demand", "DEMAND", "none causes no read, now or later."),
             List.of("confidence", "P", "Accept a forecast at this probability; 1 asks for verified matches."),
             List.of("reject_below", "P", "Leave out sensors under this probability."));
 
@@ -95,7 +96,8 @@ final class QueryOptions {
             String value = option == null ? null : option.getValue();
             BadUsage.unless(value != null || !parameter.get(0).equals("kind"), "--kind", "is required");
             if (value != null && parameter.get(0).equals("where")) {
-                for (String pair : value.split(",", -1)) {
+                // A comma starts the next pair only if an equals sign follows, and otherwise belongs to a list.
+                for (String pair : value.split(value.contains(".in=") ? ",(?=[^,]*=)" : ",", -1)) {
                     given.add("where." + Url.encode(pair).replaceFirst("%3D", "="));
                 }
             } else if (value != null) {

@@ -30,6 +30,7 @@ final class SearchCommand implements Callable<Integer> {
             client.newSession().forEachPage(query, pages::add).join();
         }
         new AnswerPrinter(query, System::nanoTime, System.out).print(pages);
+        pages.getFirst().extras().warnings().forEach(warning -> System.err.println("Warning: " + warning));
         if (pages.stream().allMatch(Answer::complete)) {
             return 0;
         }

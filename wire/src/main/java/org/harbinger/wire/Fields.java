@@ -52,18 +52,33 @@ public final class Fields {
         }
     }
 
-    /** Reads a parameter whose value is a JSON object of texts. */
-    static Map<String, String> parseTexts(String name, String json) {
+    /** Reads a parameter that holds a JSON object, each of whose members is a text or a list of texts. */
+    static void parseTexts(String name, String json, Map<String, String> texts, Map<String, List<String>> lists) {
         try {
-            Map<String, String> texts =
-                    new Fields(PARSER.createObjectNode().set(name, PARSER.readTree(json))).optionalTexts(name);
-            if (texts != null) {
-                return texts;
+            JsonNode members = PARSER.readTree(json);
+            if (members.isObject()) {
+                members.forEachEntry((key, value) -> {
+                    if (value.isArray() && !value.isEmpty()) {
+                        lists.put(
+                                key,
+                                value.valueStream()
+                                        .map(one -> textOf(name, one))
+                                        .toList());
+                    } else {
+                        texts.put(key, textOf(name, value));
+                    }
+                });
+                return;
             }
         } catch (JacksonException ignored) {
             // The message below says more than the parser's.
         }
         throw Refusal.invalid(name, "must be a JSON object of texts, such as {\"accessible\": \"yes\"}");
+    }
+
+    private static String textOf(String name, JsonNode value) {
+        Refusal.require(!value.isContainer(), name, "must not hold an object, an empty list or a list of lists");
+        return value.isNull() ? "" : spell(value);
     }
 
     public Fields allowOnly(List<String> known) {

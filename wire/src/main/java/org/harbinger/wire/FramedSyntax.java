@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -22,6 +23,7 @@ import org.harbinger.api.Reason;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Rows;
 import org.harbinger.api.ValueEstimate;
+import tools.jackson.core.JacksonException;
 
 /** What the two binary forms share: a row's flags, the summary that follows the rows, and the checksum. */
 abstract class FramedSyntax implements AnswerSyntax {
@@ -100,9 +102,15 @@ abstract class FramedSyntax implements AnswerSyntax {
         out.putInt(cursor.length);
         out.put(cursor);
         putTrailer(out);
-        if (countedForMillis.isPresent()) {
+        if (countedForMillis.isPresent() || !answer.extras().isEmpty()) {
             out.reserve(Integer.BYTES);
-            out.putInt((int) countedForMillis.getAsLong());
+            out.putInt((int) countedForMillis.orElse(0));
+        }
+        // They come last, where a reader of 0.4.0 passes over them.
+        if (!answer.extras().isEmpty()) {
+            byte[] extras = ExtrasJson.object(answer.extras());
+            out.reserve(extras.length);
+            out.put(extras);
         }
         // The tail may be encoded again, and a running checksum cannot be wound back. So the last piece has its own.
         out.reserve(2 * Integer.BYTES);
@@ -185,10 +193,17 @@ abstract class FramedSyntax implements AnswerSyntax {
                 throw new MalformedAnswerException("its checksum is wrong");
             }
             Answer answer = body.apply(in.limit(end));
+            if (in.hasRemaining()) {
+                answer = answer.countedUntil(AnswerDecoder.verifiedUntilNanos(sentNanos, in.getInt()));
+            }
             return in.hasRemaining()
-                    ? answer.countedUntil(AnswerDecoder.verifiedUntilNanos(sentNanos, in.getInt()))
+                    ? answer.withExtras(ExtrasJson.read(Arrays.copyOfRange(bytes, in.position(), end)))
                     : answer;
-        } catch (BufferUnderflowException | IndexOutOfBoundsException | IllegalArgumentException | Refusal e) {
+        } catch (BufferUnderflowException
+                | IndexOutOfBoundsException
+                | IllegalArgumentException
+                | JacksonException
+                | Refusal e) {
             throw new MalformedAnswerException("it is cut short or damaged", e);
         }
     }

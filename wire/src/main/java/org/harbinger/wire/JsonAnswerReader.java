@@ -15,6 +15,7 @@ import org.harbinger.api.Answer;
 import org.harbinger.api.Area;
 import org.harbinger.api.Attributes;
 import org.harbinger.api.Counts;
+import org.harbinger.api.Extras;
 import org.harbinger.api.Label;
 import org.harbinger.api.Reason;
 import org.harbinger.api.Refusal;
@@ -28,10 +29,15 @@ import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.json.JsonFactory;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.ObjectReader;
 
 /** Streams a JSON answer into {@link Rows}. It skips members that it does not know, so that servers can add some. */
 final class JsonAnswerReader {
     private static final JsonFactory FACTORY = new JsonFactory();
+    private static final ObjectReader PART_READER =
+            Json.MAPPER.reader().without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
     private static final int TYPICAL_ROW_BYTES = 100;
     private static final Map<String, Label> LABELS = byWireName(Label.values());
     private static final Map<String, Reason> REASONS = byWireName(Reason.values());
@@ -115,6 +121,7 @@ final class JsonAnswerReader {
         OptionalLong forecastFor = OptionalLong.empty();
         boolean hasCandidates = false;
         boolean hasNext = false;
+        Extras extras = Extras.NONE;
         int pageRows = -1;
         int countedForMillis = -1;
         in.nextToken();
@@ -144,6 +151,7 @@ final class JsonAnswerReader {
                 case "counted_for_ms" -> countedForMillis = in.getIntValue();
                 case "forecast_for" -> forecastFor = OptionalLong.of(time());
                 case "sent_at" -> sentAtMillis = time();
+                case "warnings" -> extras = ExtrasJson.with(extras, name, tree());
                 default -> in.skipChildren();
             }
         }
@@ -152,10 +160,15 @@ final class JsonAnswerReader {
         require(!listsRows || hasCandidates || stated.inScope() == 0, "'candidates' is missing");
         require(pageRows < 0 || (pageRows == rows.size() && hasNext), "a page has lost rows, or its link to the next");
         Answer answer = new Answer(stated, expectedMatches, rows, complete, missing, cursor, sentAtMillis)
-                .withForecastFor(forecastFor);
+                .withForecastFor(forecastFor)
+                .withExtras(extras);
         return countedForMillis < 0
                 ? answer
                 : answer.countedUntil(AnswerDecoder.verifiedUntilNanos(sentNanos, countedForMillis));
+    }
+
+    private JsonNode tree() {
+        return PART_READER.readTree(in);
     }
 
     private void requireEnd() throws MalformedAnswerException {

@@ -3,6 +3,7 @@ package org.harbinger.wire;
 import static org.harbinger.wire.JsonText.ascii;
 import static org.harbinger.wire.JsonText.character;
 
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.Collectors;
@@ -78,12 +79,14 @@ final class JsonSyntax implements AnswerSyntax {
 
     @Override
     public void close(Bytes out, Answer answer, OptionalLong countedForMillis) {
-        byte[] summary = ascii("],\"counts\":" + counts(answer.counts()) + pageRows(answer)
-                + (countedForMillis.isPresent() ? ",\"counted_for_ms\":" + countedForMillis.getAsLong() : "")
-                + ",\"complete\":" + answer.complete()
-                + ",\"missing\":" + boxes(answer.missing())
-                + ",\"next\":" + next(answer)
-                + ",\"expected_matches\":");
+        byte[] summary = ("],\"counts\":" + counts(answer.counts()) + pageRows(answer)
+                        + (countedForMillis.isPresent() ? ",\"counted_for_ms\":" + countedForMillis.getAsLong() : "")
+                        + ",\"complete\":" + answer.complete()
+                        + ",\"missing\":" + boxes(answer.missing())
+                        + ",\"next\":" + next(answer)
+                        + ExtrasJson.members(answer.extras())
+                        + ",\"expected_matches\":")
+                .getBytes(StandardCharsets.UTF_8);
         out.reserve(summary.length + 192);
         byte[] text = out.array();
         int at = JsonText.raw(text, out.size(), summary);

@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.harbinger.api.Area;
-import org.harbinger.api.Attributes;
 import org.harbinger.api.DrawnArea;
 import org.harbinger.api.Field;
 import org.harbinger.api.LaterTime;
@@ -30,7 +29,7 @@ public final class SearchUrl {
 
     public static final List<String> PARAMETERS = List.of(
             ("kind lat lon radius bbox gte gt lte lt mode wait_ms confidence reject_below max_age_s limit slack_m cursor"
-                            + " format in_s at fields rejected where where.KEY")
+                            + " format in_s at fields rejected where where.KEY demand")
                     .split(" "));
 
     private static final Map<String, Field> FIELDS =
@@ -57,7 +56,9 @@ public final class SearchUrl {
         if (query.mode() != Mode.RELIABLE) {
             url.append("&mode=").append(WireNames.of(query.mode()));
         }
-        if (query.waitMillis() != defaults.waitMillis()) {
+        if (!query.makesDemand()) {
+            url.append("&demand=none");
+        } else if (query.waitMillis() != defaults.waitMillis()) {
             url.append("&wait_ms=").append(query.waitMillis());
         }
         if (query.confidence() != defaults.confidence() || query.rejectBelow() != defaults.rejectBelow()) {
@@ -80,7 +81,7 @@ public final class SearchUrl {
         } else if (query.projection().placesRejected()) {
             url.append("&rejected=places");
         }
-        query.where().forEach((key, value) -> url.append("&where." + Url.encode(key) + "=" + Url.encode(value)));
+        url.append(WhereParameters.of(query));
         if (query.cursor() != null) {
             url.append("&cursor=").append(Url.encode(query.cursor()));
         }
@@ -134,6 +135,7 @@ public final class SearchUrl {
         Mode mode = given.has("mode") ? WireNames.parse(Mode.class, "mode", given.text("mode")) : Mode.RELIABLE;
         Query defaults = Query.of(given.text("kind"), area.apply(given), range(given), mode);
         double confidence = given.number("confidence", defaults.confidence());
+        WhereParameters where = WhereParameters.read(given);
         return new Query(
                 defaults.kind(),
                 defaults.area(),
@@ -146,23 +148,17 @@ public final class SearchUrl {
                 given.optional("cursor"),
                 given.has("max_age_s") ? given.integer("max_age_s", 0) : null,
                 projection(given),
-                where(given),
+                where.exact(),
                 given.number("slack_m", 0),
-                later(given));
+                later(given),
+                where.choices(),
+                makesDemand(given));
     }
 
-    private static Attributes where(Parameters given) {
-        Map<String, String> wanted = given.under("where.");
-        if (given.has("where")) {
-            Refusal.require(wanted.isEmpty(), "where", "cannot be combined with where.KEY");
-            wanted = Fields.parseTexts("where", given.text("where"));
-            // Attributes drop an empty value, and the search would then be wider than was asked.
-            Refusal.require(!wanted.containsValue(""), "where", "must not have a null or empty value");
-        }
-        wanted.forEach((key, value) ->
-                Refusal.require(Attributes.allows(key, value), "where." + key, "names no possible attribute"));
-        Refusal.require(Attributes.haveRoomFor(wanted), "where", "asks for more attributes than a sensor can have");
-        return wanted.isEmpty() ? Attributes.NONE : Attributes.of(wanted);
+    private static boolean makesDemand(Parameters given) {
+        String demand = given.has("demand") ? given.text("demand") : "usual";
+        Refusal.require(demand.equals("usual") || demand.equals("none"), "demand", "must be usual or none");
+        return demand.equals("usual");
     }
 
     private static Projection projection(Parameters given) {

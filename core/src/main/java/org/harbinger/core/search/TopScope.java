@@ -30,7 +30,7 @@ final class TopScope {
         }
         table.find(Shape.of(query.area()), scope.begunAtChange, scope);
         int visits = scope.size;
-        scope.keepWith(table, query.where(), 0);
+        scope.keepWith(table, query, 0);
         forecasts.make(query.range(), scope, 0, scope.size);
         rankByChance(query, limit, timestamp, scope);
         return visits;
@@ -65,7 +65,7 @@ final class TopScope {
             table.find(Shape.of(area.within(reachMeters)), scope.begunAtChange, scope);
             visits += scope.size - from;
             scope.dropWithin(from, searchedMeters);
-            scope.keepWith(table, query.where(), from);
+            scope.keepWith(table, query, from);
             double[] meters = scope.distancesMeters;
             IntComparator nearer = (a, b) -> tieById(Double.compare(meters[a], meters[b]), scope, a, b);
             for (int at = from; at < scope.size; ) {

@@ -134,7 +134,8 @@ final class Cursors {
 
     private static int fingerprint(Query query) {
         return Checksum.crc32c(PartCodec.encode(Query.of(query.kind(), query.area(), query.range(), Mode.RELIABLE)
-                        .withWhere(query.where()))
+                        .withWhere(query.where())
+                        .withWhereIn(query.whereIn().byKey()))
                 .toByteArray());
     }
 }

@@ -3,6 +3,7 @@ package org.harbinger.index.search;
 import com.google.protobuf.ByteString;
 import java.util.Objects;
 import org.harbinger.api.Attributes;
+import org.harbinger.api.Choices;
 import org.harbinger.api.Counts;
 import org.harbinger.api.LaterTime;
 import org.harbinger.api.Mode;
@@ -10,6 +11,7 @@ import org.harbinger.api.Projection;
 import org.harbinger.api.Query;
 import org.harbinger.api.Range;
 import org.harbinger.core.geo.AreaCodec;
+import org.harbinger.core.search.ChoicesCodec;
 import org.harbinger.index.search.wire.AskPart;
 import org.harbinger.index.search.wire.PartReply;
 import org.harbinger.index.search.wire.QuerySpec;
@@ -72,6 +74,8 @@ final class PartCodec {
                 .setConfidence(query.confidence())
                 .setRejectBelow(query.rejectBelow())
                 .setLimit(query.limit())
+                .setNoDemand(!query.makesDemand())
+                .addAllWhereIn(ChoicesCodec.encode(query.whereIn()))
                 .setSlackM(query.slackMeters())
                 .setWhere(ByteString.copyFrom(query.where().packed()))
                 .setMaxAgeS(Objects.requireNonNullElse(query.maxAgeSeconds(), 0))
@@ -94,7 +98,9 @@ final class PartCodec {
                 projection,
                 Attributes.ofPacked(spec.getWhere().toByteArray()),
                 spec.getSlackM(),
-                later(spec));
+                later(spec),
+                Choices.of(ChoicesCodec.decode(spec.getWhereInList())),
+                !spec.getNoDemand());
     }
 
     private static @Nullable LaterTime later(QuerySpec spec) {
@@ -109,6 +115,9 @@ final class PartCodec {
         PartReply.Builder reply = PartReply.newBuilder();
         if (part.trail().getGroup() != 0) {
             reply.setTrail(part.trail());
+        }
+        if (part.remarks().getSerializedSize() > 0) {
+            reply.setRemarks(part.remarks());
         }
         return reply.setStanding(part.standing().ordinal())
                 .setFromCell(part.fromCell())
@@ -141,7 +150,8 @@ final class PartCodec {
                 reply.getWants(),
                 reply.getLeader(),
                 reply.getEntry(),
-                reply.getTrail());
+                reply.getTrail(),
+                reply.getRemarks());
     }
 
     static Totals totals(Counts counts, double expectedMatches) {

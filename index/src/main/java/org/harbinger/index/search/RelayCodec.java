@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Area;
+import org.harbinger.api.Extras;
 import org.harbinger.api.Projection;
 import org.harbinger.api.Query;
 import org.harbinger.api.Refusal;
@@ -39,6 +40,7 @@ final class RelayCodec {
                 .setTotals(PartCodec.totals(answer.counts(), answer.expectedMatches()))
                 .setRows(RowCodec.encode(answer.rows(), rejected, arrivedNanos))
                 .setComplete(answer.complete())
+                .addAllWarnings(answer.extras().warnings())
                 .setKindMaxAgeS(answer.kindMaxAgeSeconds());
         answer.countedUntilNanos().ifPresent(until -> reply.setCountedForNs(until - arrivedNanos));
         answer.forecastForMillis().ifPresent(reply::setForecastForMs);
@@ -65,7 +67,8 @@ final class RelayCodec {
                 nowMillis,
                 reply.hasCountedForNs() ? OptionalLong.of(askedNanos + reply.getCountedForNs()) : OptionalLong.empty(),
                 reply.getKindMaxAgeS(),
-                reply.hasForecastForMs() ? OptionalLong.of(reply.getForecastForMs()) : OptionalLong.empty());
+                reply.hasForecastForMs() ? OptionalLong.of(reply.getForecastForMs()) : OptionalLong.empty(),
+                new Extras(reply.getWarningsList()));
     }
 
     static QueryReply encode(Refusal refusal) {

@@ -4,6 +4,7 @@ import java.util.List;
 import org.harbinger.api.Counts;
 import org.harbinger.api.Rows;
 import org.harbinger.index.search.wire.AskReads;
+import org.harbinger.index.search.wire.Remarks;
 import org.harbinger.index.search.wire.Trail;
 import org.harbinger.index.shard.wire.Mover;
 import org.harbinger.index.shard.wire.Successor;
@@ -34,7 +35,8 @@ record ShardPart(
         AskReads wants,
         String leader,
         long entry,
-        Trail trail) {
+        Trail trail,
+        Remarks remarks) {
 
     /** Its id and its places are shared with the shard, unless it came from another server. */
     private static final long MOVER_BYTES = 200;
@@ -66,7 +68,8 @@ record ShardPart(
                 AskReads.getDefaultInstance(),
                 "",
                 0,
-                Trail.getDefaultInstance());
+                Trail.getDefaultInstance(),
+                Remarks.getDefaultInstance());
     }
 
     /** With other rows, which may be those of other parts. Over all of them, as many are listed or left as before. */
@@ -86,7 +89,8 @@ record ShardPart(
                 wants,
                 leader,
                 entry,
-                trail);
+                trail,
+                remarks);
     }
 
     ShardPart unconfirmed() {
@@ -104,7 +108,8 @@ record ShardPart(
                 wants,
                 leader,
                 entry,
-                trail);
+                trail,
+                remarks);
     }
 
     long heapBytes() {

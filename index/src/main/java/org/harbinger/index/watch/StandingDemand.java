@@ -50,7 +50,7 @@ final class StandingDemand {
 
     /** Searches for each watch whose turn has come, and for enough others to reach every sensor that is due a read. */
     void review(List<Watch> watches, Answer whole, long nowNanos) {
-        if (watches.isEmpty()) {
+        if (watches.isEmpty() || !watches.getFirst().query().makesDemand()) {
             return;
         }
         Rows rows = whole.rows();

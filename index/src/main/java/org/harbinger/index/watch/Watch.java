@@ -129,7 +129,8 @@ final class Watch {
                 .sum();
         return new WatchEvent.Snapshot(
                 new Answer(counts, expectedMatches, own, saidMissing.isEmpty(), saidMissing, null, whole.sentAtMillis())
-                        .withForecastFor(whole.forecastForMillis()));
+                        .withForecastFor(whole.forecastForMillis())
+                        .withExtras(whole.extras()));
     }
 
     /** Its own part of the differences that its group has just found, or null if it has none. */

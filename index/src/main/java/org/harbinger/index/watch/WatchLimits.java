@@ -31,7 +31,7 @@ final class WatchLimits {
         int leastSeconds = Math.min(
                 kindMaxAgeSeconds,
                 Math.max(LEAST_MAX_AGE_SECONDS, Planner.leastVerifyingPeriodSeconds(sensors) + RENEWAL_LEAD_SECONDS));
-        return maxAgeSeconds(query, kindMaxAgeSeconds) >= leastSeconds
+        return !query.makesDemand() || maxAgeSeconds(query, kindMaxAgeSeconds) >= leastSeconds
                 ? null
                 : Refusal.invalid(
                         "max_age_s",

@@ -1,0 +1,36 @@
+package org.harbinger.index.search;
+
+import org.harbinger.api.ClusterVersion;
+import org.harbinger.api.Query;
+import org.harbinger.api.Refusal;
+import org.harbinger.cluster.Versions;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the forms of query that 0.5.0 added out of a cluster that may still have a server of 0.4.0. Such a server would pass over the
+ * fields that it does not know, and answer another question.
+ */
+public final class NewForms {
+    private NewForms() {}
+
+    /** Why this cluster cannot take a query yet, or null if it can. */
+    public static @Nullable Refusal refusalOf(Query query, Versions versions) {
+        String parameter = newParameter(query);
+        if (parameter == null) {
+            return null;
+        }
+        try {
+            versions.require(ClusterVersion.RELEASE_0_5);
+            return null;
+        } catch (Refusal early) {
+            return new Refusal(early.code(), parameter, parameter + " cannot be used yet: " + early.getMessage());
+        }
+    }
+
+    private static @Nullable String newParameter(Query query) {
+        if (!query.whereIn().isEmpty()) {
+            return "where." + query.whereIn().byKey().firstKey() + ".in";
+        }
+        return query.makesDemand() ? null : "demand";
+    }
+}
