@@ -53,7 +53,7 @@ The budget's classes were judged by the names of their cases, except those marke
 | `RestoredNumbersTest` (read) | Only the numbers of reports. `RecoveryTest` and `RandomRestoresTest` cover those of reads. |
 | `RestoreBeforeFinalizingTest` (read) | No. It needs a server at version 8. |
 | The single cases in `GatewayFaultsTest`, `RogueGatewayTest`, `SensorProblemsTest`, `SecondClusterTest` and `StoredOutOfServiceTest`, and `OldDemandTest` (all read) | No. Each needs an arm or a report. |
-| `StockBudgetTest`, `GatewayEndpointTest` (both read later) | **In part, and not replaced.** Their cluster cases need a leader that arms. But the first also had a property test of `SharedBudget`'s arithmetic, which old entries still use. The second restarted a gateway behind a new endpoint, beside a live arm. |
+| `StockBudgetTest`, `GatewayEndpointTest` (both read later) | **In part.** Their cluster cases need a leader that arms. But the first also had a property test of `SharedBudget`'s arithmetic, which old entries still use. The second restarted a gateway behind a new endpoint, beside a live arm. Both are back, in `SharedBudgetTest` and a new `GatewayEndpointTest`, which applies the entries of a 0.4.0 leader. |
 | The other tests of arms, and `CusumDetectorTest` | No, by their names. |
 
 The deleted scripts, and the changes to the burn and the promise check, were not read.

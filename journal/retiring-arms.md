@@ -79,4 +79,12 @@ That rule costs one read of each such sensor, in the first storm that reaches it
 - Four planted faults each failed one of those tests: no `arms_lost_ms`, no charge for clearing a cap, no numbers passed, and a tombstone without its cap.
 - 66 fresh burn seeds passed. None of them has an arm.
 
-The reference gateway and the lab's baselines still have their code for arms. No server of this release reaches it, and a gateway that was never sent an arm rejects every report.
+## The gateway and the lab
+
+They lost their arms afterwards. The gateway rejects whatever a device sends unasked, which ends a CoAP observation, and its protocol reserves the fields.
+It no longer says that it can arm, so servers of 0.4.0 that are put back send it no arm. They can send it no cancel either, and so keep the room that they had left for reports.
+
+What old entries need is in `index.shard.old`. Java has no friend packages, so most fields of `ShardState` had to become public for that. `ArchitectureTest` keeps all other packages from them, as the compiler did before.
+We thought of leaving the classes where they were, behind the one door that they had. But a reader of `index.shard` could not tell which 13 of its files were dead for every new cluster.
+
+The lab's field cannot be armed any more, so with `ARMS=1`, `lab/upgrade` ends with `armed_devices_through_upgrade.py`, whose devices are its own.

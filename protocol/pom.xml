@@ -37,6 +37,10 @@
       <plugin>
         <groupId>io.github.ascopes</groupId>
         <artifactId>protobuf-maven-plugin</artifactId>
+        <configuration>
+          <!-- The plugin never deletes a class, so change this folder whenever a message is removed. -->
+          <outputDirectory>${project.build.directory}/generated-sources/protobuf-2</outputDirectory>
+        </configuration>
       </plugin>
     </plugins>
   </build>

@@ -36,7 +36,7 @@ final class RelayOptions {
     @Option(
             names = "--coap-port",
             paramLabel = "PORT",
-            description = "The UDP port that armed devices report to. By default, the number in --address.")
+            description = "The UDP port that CoAP requests are sent from. By default, the number in --address.")
     @Nullable
     Integer coapPort;
 

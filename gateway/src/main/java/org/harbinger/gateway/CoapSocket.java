@@ -21,8 +21,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * CoAP messages on one UDP port, each sent exactly once. A whole CoAP stack would retransmit, fetch further blocks,
- * register again and acknowledge by itself, and each of those is a contact that no ledger saw.
+ * CoAP messages on one UDP port, each sent exactly once. A whole CoAP stack would retransmit, fetch further blocks
+ * and acknowledge by itself, and each of those is a contact that no ledger saw.
  */
 final class CoapSocket implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(CoapSocket.class);
@@ -63,15 +63,6 @@ final class CoapSocket implements AutoCloseable {
                 }
             }
         });
-    }
-
-    /** The address and port that datagrams to a device leave from. Nothing is sent. */
-    InetSocketAddress sourceFor(SocketAddress device) throws IOException {
-        try (DatagramChannel route = DatagramChannel.open().connect(device)) {
-            return new InetSocketAddress(
-                    own.isAnyLocalAddress() ? route.socket().getLocalAddress() : own,
-                    channel.socket().getLocalPort());
-        }
     }
 
     /** False if no route can lead there from the address that this is bound to. */

@@ -6,20 +6,15 @@ import java.net.InetSocketAddress;
 import java.net.NoRouteToHostException;
 import java.time.Duration;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.harbinger.api.PushedReading;
 import org.harbinger.gateway.DeviceLink.Answer;
 import org.harbinger.protocol.Radio;
-import org.harbinger.protocol.Radio.Hold;
-import org.harbinger.protocol.wire.Arm;
 import org.harbinger.protocol.wire.Result;
 import org.harbinger.runtime.Clock;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,13 +30,13 @@ public final class DeviceRadio implements Radio, AutoCloseable {
 
     static final String UNDECLARED = "no reply can verify a match, since measures_on_request is not set";
     static final String STORED =
-            "the reply cannot verify a match, since it may be a stored one: it has an age, a cache's header, or came apart from its CoAP acknowledgement";
+            "the reply cannot verify a match, since it may be a stored one: it has an age or a cache's header";
 
     private static final Reply BUSY = new Reply(Result.RESULT_BUSY, 0, OptionalLong.empty());
     private static final Reply UNLISTED = new Reply(Result.RESULT_UNKNOWN_SENSOR, 0, OptionalLong.empty());
 
     /**
-     * Armed devices report to {@code coapAddress} under tokens made from {@code secret}, so keep both across starts.
+     * CoAP message ids are made from {@code secret}, and belong to {@code coapAddress}, so keep both across starts.
      *
      * @param patience how long a device may take to answer
      */
@@ -53,9 +48,7 @@ public final class DeviceRadio implements Radio, AutoCloseable {
     private final Addresses addresses;
     private final HttpLink http;
     private final CoapLink coap;
-    private final Map<String, Long> endpoints = new ConcurrentHashMap<>();
     private volatile Devices devices;
-    private volatile @Nullable Listener listener;
 
     /** {@code siblingValues} takes what a reply says of the sensors that were not asked for, and must not block. */
     public DeviceRadio(
@@ -78,7 +71,7 @@ public final class DeviceRadio implements Radio, AutoCloseable {
         this.siblingValues = siblingValues;
         this.clock = new SampleClock(clock, loops);
         this.http = new HttpLink(loops, this.clock, addresses, settings.tls);
-        this.coap = new CoapLink(settings.coapAddress, new Tokens(settings.secret), clock, addresses, this::heard);
+        this.coap = new CoapLink(settings.coapAddress, settings.secret, clock, addresses);
     }
 
     /** The clock that dates the values of siblings. */
@@ -91,17 +84,9 @@ public final class DeviceRadio implements Radio, AutoCloseable {
         clock.noteServersTime(millis);
     }
 
-    /** Takes up a changed list. Sensors that keep their URL keep their arms. Any thread. */
+    /** Takes up a changed list. Any thread. */
     public void replaceDevices(Map<String, Device> listed) {
         devices = new Devices(listed);
-        dropUnlistedArms();
-    }
-
-    /** The servers take an armed sensor's silence as evidence, so they must learn that we no longer hear one. */
-    private void dropUnlistedArms() {
-        if (coap.dropUnlisted(devices)) {
-            Objects.requireNonNull(listener).missed();
-        }
     }
 
     @Override
@@ -131,23 +116,6 @@ public final class DeviceRadio implements Radio, AutoCloseable {
             answer.ifPresent(
                     given -> listed.forEachSibling(sensor, (sibling, its) -> share(sibling, its, given, sentMillis)));
             return replyIn(device, answer, sentMillis);
-        });
-    }
-
-    @Override
-    public void transmit(String sensor, long seq, Arm arm, Consumer<Reply> done) {
-        start(sensor, devices, done, (device, sentMillis) -> {
-            if (!device.isCoap()) {
-                // HTTP reaches no arm that a device took over CoAP, whose endpoints are odd.
-                endpoints.put(sensor, ENDPOINT_WITHOUT_ARMS);
-                return replyIn(device, http.ask(device, patience), sentMillis).with(Hold.REFUSED);
-            }
-            CoapLink.Armed armed =
-                    coap.arm(sensor, device, seq, arm, patience, endpoint -> endpoints.put(sensor, endpoint));
-            if (!devices.isAt(sensor, device.url())) {
-                dropUnlistedArms();
-            }
-            return replyIn(device, armed.answer(), sentMillis).with(armed.hold());
         });
     }
 
@@ -188,33 +156,8 @@ public final class DeviceRadio implements Radio, AutoCloseable {
     }
 
     @Override
-    public long endpoint(String sensor) {
-        return endpoints.getOrDefault(sensor, 0L);
-    }
-
-    @Override
     public long sendDelayMillis() {
         return SEND_DELAY_MILLIS;
-    }
-
-    @Override
-    public long repeatSpanMillis() {
-        return CoapLink.REPEAT_SPAN_MILLIS;
-    }
-
-    @Override
-    public void listen(Listener next) {
-        listener = next;
-    }
-
-    private void heard(String sensor, long seq, Optional<Answer> report, boolean isLast, Consumer<Boolean> accept) {
-        Device device = devices.of(sensor);
-        if (device == null) {
-            accept.accept(false);
-        } else {
-            Reply reply = replyIn(device, report, clock.wallMillis());
-            Objects.requireNonNull(listener).heard(sensor, seq, isLast ? reply.with(Hold.ENDED) : reply, accept);
-        }
     }
 
     private Reply replyIn(Device device, Optional<Answer> answer, long sentMillis) {

@@ -79,11 +79,6 @@ final class Devices {
         return leftOut.contains(sensor);
     }
 
-    boolean isAt(String sensor, URI url) {
-        Device device = of(sensor);
-        return device != null && device.url().equals(url);
-    }
-
     /** Visits the other sensors whose values are in this one's replies. */
     void forEachSibling(String sensor, BiConsumer<String, Device> visitor) {
         for (String other : Objects.requireNonNull(bySensor.get(sensor)).sharers) {

@@ -3,8 +3,13 @@ package org.harbinger.gateway;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.security.GeneralSecurityException;
 import java.util.HashMap;
 import java.util.Map;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
 import org.harbinger.runtime.Clock;
 
 /**
@@ -13,13 +18,14 @@ import org.harbinger.runtime.Clock;
  *
  * <p>Each id stands for a tick of 10 ms, and may be used once for each address and port, in the 20 s after that tick. So it
  * comes round after 307 s at the soonest, however many sensors share a proxy. Ticks count from 1970, so a restart need
- * remember nothing. Arms and plain reads have half of the ids each, and cannot crowd each other out.
+ * remember nothing.
  */
 final class MessageIds {
-    private static final int IDS_OF_A_TYPE = 1 << 15;
+    private static final int IDS = 1 << 15;
     private static final long TICK_MILLIS = 10;
     private static final long SAVED_TICKS = 2_000;
     private static final long FIRST_TICKS = 10;
+    private static final String ALGORITHM = "HmacSHA256";
 
     /** The request was not sent. */
     static final class NoneFree extends IOException {
@@ -30,18 +36,16 @@ final class MessageIds {
         }
     }
 
-    private record Lane(InetSocketAddress device, boolean confirmable) {}
-
     private final Clock clock;
-    private final Tokens tokens;
+    private final SecretKeySpec key;
     private final long startNanos;
     private final long startMillis;
-    private final Map<Lane, Long> lastTicks = new HashMap<>();
+    private final Map<InetSocketAddress, Long> lastTicks = new HashMap<>();
 
     /** Call once the port is held. It waits a few ticks, since those before may have been used by the port's last holder. */
-    MessageIds(Clock clock, Tokens tokens) throws InterruptedIOException {
+    MessageIds(Clock clock, String secret) throws InterruptedIOException {
         this.clock = clock;
-        this.tokens = tokens;
+        this.key = new SecretKeySpec(secret.getBytes(StandardCharsets.UTF_8), ALGORITHM);
         try {
             Thread.sleep((FIRST_TICKS + 1) * TICK_MILLIS);
         } catch (InterruptedException e) {
@@ -52,15 +56,27 @@ final class MessageIds {
         this.startNanos = clock.monotonicNanos();
     }
 
-    synchronized int take(InetSocketAddress device, boolean confirmable) throws NoneFree {
+    synchronized int take(InetSocketAddress device) throws NoneFree {
         long nowTick = (startMillis + (clock.monotonicNanos() - startNanos) / 1_000_000) / TICK_MILLIS;
-        Lane lane = new Lane(device, confirmable);
-        long lastTick = lastTicks.getOrDefault(lane, startMillis / TICK_MILLIS - FIRST_TICKS);
+        long lastTick = lastTicks.getOrDefault(device, startMillis / TICK_MILLIS - FIRST_TICKS);
         long tick = Math.max(lastTick, nowTick - SAVED_TICKS) + 1;
         if (tick > nowTick) {
             throw new NoneFree(device);
         }
-        lastTicks.put(lane, tick);
-        return Math.floorMod(tick + tokens.idOffset(device), IDS_OF_A_TYPE) + (confirmable ? IDS_OF_A_TYPE : 0);
+        lastTicks.put(device, tick);
+        return Math.floorMod(tick + offsetOf(device), IDS);
+    }
+
+    /** Keeps a device's ids from being read off the clock, and outlasts a restart. */
+    private int offsetOf(InetSocketAddress device) {
+        String name = device.getAddress().getHostAddress() + "\n" + device.getPort();
+        try {
+            Mac mac = Mac.getInstance(ALGORITHM);
+            mac.init(key);
+            return ByteBuffer.wrap(mac.doFinal(name.getBytes(StandardCharsets.UTF_8)))
+                    .getInt();
+        } catch (GeneralSecurityException impossible) {
+            throw new IllegalStateException("every JDK has " + ALGORITHM, impossible);
+        }
     }
 }

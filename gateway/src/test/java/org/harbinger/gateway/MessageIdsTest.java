@@ -35,10 +35,9 @@ class MessageIdsTest implements Clock {
             MessageIds ids = boot();
             for (int step = boot % 2 == 0 ? 3_000 : 30; step > 0; step--) {
                 nowMillis += random.nextInt(300) == 0 ? 60_000 : random.nextInt(100);
-                boolean confirmable = random.nextBoolean();
                 try {
                     for (int asked = 0; asked < 5_000; asked++) {
-                        Long before = usedMillis.put(ids.take(PROXY, confirmable), nowMillis);
+                        Long before = usedMillis.put(ids.take(PROXY), nowMillis);
                         if (before != null) {
                             assertThat(nowMillis - before).isGreaterThan(EXCHANGE_LIFETIME_MILLIS);
                             reused++;
@@ -55,19 +54,18 @@ class MessageIdsTest implements Clock {
     }
 
     @Test
-    void aFloodOfReadsTakesNoIdFromArmsOrFromAnotherDevice() throws IOException {
+    void aFloodOfReadsTakesNoIdFromAnotherDevice() throws IOException {
         MessageIds ids = boot();
         nowMillis += 3_600_000;
         for (int read = 0; read < 2_000; read++) {
-            ids.take(PROXY, false);
+            ids.take(PROXY);
         }
-        assertThatThrownBy(() -> ids.take(PROXY, false)).isInstanceOf(MessageIds.NoneFree.class);
+        assertThatThrownBy(() -> ids.take(PROXY)).isInstanceOf(MessageIds.NoneFree.class);
 
-        ids.take(PROXY, true);
-        ids.take(new InetSocketAddress(PROXY.getAddress(), 2), false);
+        ids.take(new InetSocketAddress(PROXY.getAddress(), 2));
         nowMillis += 1_000;
         for (int read = 0; read < 100; read++) {
-            ids.take(PROXY, false);
+            ids.take(PROXY);
         }
     }
 
@@ -76,18 +74,18 @@ class MessageIdsTest implements Clock {
             value = "a gateway stores nothing of the ids that it has used",
             failsWith = "actual: [0-9]+ not to be equal to")
     void noIdRecursAfterARestartWithAClockThatWasSetBack() throws IOException {
-        int before = boot().take(PROXY, true);
+        int before = boot().take(PROXY);
 
         setBackMillis = START_MILLIS + 60_000;
         nowMillis += 60_000;
 
-        assertThat(boot().take(PROXY, true)).isNotEqualTo(before);
+        assertThat(boot().take(PROXY)).isNotEqualTo(before);
     }
 
     private MessageIds boot() throws IOException {
         nowMillis += START_MILLIS;
         bootMillis = nowMillis;
-        return new MessageIds(this, new Tokens("k"));
+        return new MessageIds(this, "k");
     }
 
     @Override

@@ -3,31 +3,27 @@ package org.harbinger.protocol;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayDeque;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Map;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.harbinger.api.SuspendWatch;
-import org.harbinger.protocol.wire.Arming;
 import org.harbinger.protocol.wire.Outcome;
 import org.harbinger.protocol.wire.Probe;
 import org.harbinger.protocol.wire.Report;
 import org.harbinger.protocol.wire.Request;
 import org.harbinger.protocol.wire.Result;
-import org.harbinger.protocol.wire.SensorSeq;
+import org.harbinger.protocol.wire.WakeUp;
 import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.Loop;
 import org.harbinger.runtime.Peer;
 import org.harbinger.runtime.Receiver;
 import org.harbinger.runtime.Role;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One boot of one gateway: the rules of gateway.proto, between a network and a {@link Radio}. Pass it to {@code
@@ -47,7 +43,6 @@ public final class Relay implements Receiver {
     private static final int MOST_REMEMBERED = 100_000;
     private static final int MOST_WAITING_REQUESTS = 4_096;
     private static final int MOST_REQUEST_BYTES = 1 << 20;
-    private static final int MOST_WAITING_REPORTS = 4_096;
 
     /** Servers charge for an expired probe, and send another at once. This result costs nothing, and makes them back off. */
     private static final Radio.Reply UNPREPARED = unsent(Result.RESULT_UNKNOWN_SENSOR)
@@ -69,17 +64,9 @@ public final class Relay implements Receiver {
     private final PriorityQueue<Job> byDeadline = new PriorityQueue<>(Comparator.comparingLong(Job::deadlineMillis));
     private final ArrayDeque<Job> queue = new ArrayDeque<>();
 
-    /** For each of the radio's sensors that has had an arm or a cancel: its endpoint, or 0 once it has had two. */
-    private final Map<String, Long> onlyEndpoints = new HashMap<>();
+    private final WakeUps<Asker> wakeUps;
 
-    private final HeldArms arms = new HeldArms();
-    private final Crossings<Asker> crossings = new Crossings<>();
-    /** Null until the first arm, before which no report is passed on. */
-    private @Nullable Stalls stalls;
-
-    private long deafUntilMillis;
     private long offered;
-    private long reportsHeard;
     private boolean waitingForAirtime;
 
     private record Key(String sensor, long seq) {}
@@ -87,19 +74,18 @@ public final class Relay implements Receiver {
     /** Where the reports caused by one request go. */
     private static final class Asker {
         final Peer peer;
-        final long sender;
-        final long nonce;
+        /** The request, without its probes. */
+        final Request origin;
+
         boolean answered;
 
         Asker(Peer peer, Request request) {
             this.peer = peer;
-            this.sender = request.getSender();
-            this.nonce = request.getNonce();
+            this.origin = request.toBuilder().clearProbes().build();
         }
     }
 
     private static final class Job {
-        final Probe probe;
         final Key key;
         final long deadlineMillis;
         final Asker asker;
@@ -108,7 +94,6 @@ public final class Relay implements Receiver {
         Radio.Reply ifExpired = unsent(Result.RESULT_EXPIRED);
 
         Job(Probe probe, Asker asker) {
-            this.probe = probe;
             this.key = new Key(probe.getSensor(), probe.getSeq());
             this.deadlineMillis = probe.getDeadlineMs();
             this.asker = asker;
@@ -139,73 +124,14 @@ public final class Relay implements Receiver {
         this.bootId = random.nextLong() | 1;
         this.bootNanos = clock.monotonicNanos();
         this.airtime = new Airtime(readsPerSecond);
-        radio.listen(new Ear());
+        this.wakeUps = new WakeUps<>(loop, this::nowMillis, this::tell);
+        radio.listen(wakeUps);
     }
 
-    private final class Ear implements Radio.Listener {
-        private final Semaphore room = new Semaphore(MOST_WAITING_REPORTS);
-        private final AtomicBoolean missing = new AtomicBoolean();
-
-        @Override
-        public void heard(String sensor, long seq, Radio.Reply reply, Consumer<Boolean> answer) {
-            if (!room.tryAcquire()) {
-                missed();
-                return;
-            }
-            loop.execute(() -> {
-                room.release();
-                answer.accept(hear(sensor, seq, reply));
-            });
+    private void tell(Asker listener, List<WakeUp> woken) {
+        if (served.admits(listener.origin)) {
+            send(listener, Report.newBuilder().addAllWakeUps(woken));
         }
-
-        @Override
-        public void missed() {
-            if (!missing.getAndSet(true)) {
-                loop.execute(() -> {
-                    missing.set(false);
-                    deafUntilMillis = nowMillis() + 1;
-                });
-            }
-        }
-    }
-
-    /** Passes on a sensor's report, and says whether its arm goes on. */
-    private boolean hear(String sensor, long seq, Radio.Reply reply) {
-        long nowMillis = nowMillis();
-        offered++;
-        reportsHeard++;
-        HeldArms.Verdict verdict = arms.heard(sensor, seq, reply, nowMillis, crossings::lastWatchedMillis);
-        if (verdict == null || stalls == null) {
-            return false;
-        }
-        if (verdict.isNews()) {
-            long doubtMillis = radio.repeatSpanMillis() + stalls.longestWaitMillis(nowMillis);
-            Outcome crossing = outcome(sensor, seq, dated(reply))
-                    .setArming(verdict.arming())
-                    .setKey(verdict.arm().getKey())
-                    .setDoubtMs((int) Math.min(doubtMillis, Integer.MAX_VALUE))
-                    .build();
-            crossings
-                    .add(verdict.arm(), crossing, nowMillis)
-                    .forEach(watcher -> send(watcher, Report.newBuilder().addCrossings(crossing)));
-        }
-        return verdict.arming() == Arming.ARMING_ARMED;
-    }
-
-    /** A report with an age grows older while it waits for a server. */
-    private static Radio.Reply dated(Radio.Reply report) {
-        return switch (report.result()) {
-            case RESULT_READING ->
-                new Radio.Reply(
-                        Result.RESULT_STALE_READING,
-                        report.value(),
-                        OptionalLong.of(0),
-                        report.isBoolean(),
-                        report.hold());
-            case RESULT_OUT_OF_SERVICE ->
-                Radio.Reply.outOfService(report.ageMillis().orElse(0));
-            default -> report;
-        };
     }
 
     /** Drops a frame that is not a server's well-formed request, or that finds too many others waiting. */
@@ -245,18 +171,11 @@ public final class Relay implements Receiver {
             for (Probe probe : request.getProbesList()) {
                 admit(probe, asker, report);
             }
-            request.getSavedList().forEach(crossings::saved);
-            request.getDroppedList().forEach(arm -> arms.drop(arm.getSensor(), arm.getSeq()));
-            if (request.hasWatch()) {
-                // One that is dropped as its crossing is saved may be for a sensor that has left that server.
-                Set<SensorSeq> saved = new HashSet<>(request.getSavedList());
-                request.getDroppedList().stream()
-                        .filter(arm -> !saved.contains(arm))
-                        .forEach(arm -> arms.refile(arm.getSensor(), request.getWatch()));
-                report.addAllCrossings(crossings.watch(asker.sender, request.getWatch(), asker, nowMillis()));
+            if (request.getListenMs() != 0) {
+                wakeUps.listen(request.getSender(), asker, Integer.toUnsignedLong(request.getListenMs()));
             }
         }
-        if (request.getPatienceMs() <= 0 || report.getOutcomesCount() + report.getCrossingsCount() > 0) {
+        if (request.getPatienceMs() <= 0 || report.getOutcomesCount() > 0) {
             send(asker, report);
             return;
         }
@@ -345,32 +264,11 @@ public final class Relay implements Receiver {
             airtime.left(latestNanos, clock.monotonicNanos());
             report(job, reply);
         });
-        if (job.probe.hasArm()) {
-            watchForStalls();
-            arms.sending(job.probe, nowMillis());
-            radio.transmit(job.key.sensor(), job.key.seq(), job.probe.getArm(), done);
-        } else {
-            radio.transmit(job.key.sensor(), job.key.seq(), done);
-        }
-    }
-
-    private void watchForStalls() {
-        if (stalls == null) {
-            Stalls watched = new Stalls(nowMillis());
-            stalls = watched;
-            var _ = loop.repeat(Stalls.PERIOD_MILLIS * 1_000_000, () -> watched.awake(nowMillis()));
-        }
+        radio.transmit(job.key.sensor(), job.key.seq(), done);
     }
 
     private void report(Job job, Radio.Reply reply) {
-        arms.answered(job.probe, reply);
-        Outcome.Builder outcome = finish(job, reply);
-        long endpoint = job.probe.hasArm() ? radio.endpoint(job.key.sensor()) : 0;
-        if (endpoint != 0) {
-            long only = onlyEndpoints.merge(job.key.sensor(), endpoint, (old, now) -> old.equals(now) ? old : 0L);
-            outcome.setEndpoint(endpoint).setOnlyEndpoint(only == endpoint);
-        }
-        send(job.asker, Report.newBuilder().addOutcomes(outcome));
+        send(job.asker, Report.newBuilder().addOutcomes(finish(job, reply)));
     }
 
     private static Radio.Reply unsent(Result why) {
@@ -379,39 +277,28 @@ public final class Relay implements Receiver {
 
     private static Outcome.Builder finish(Job job, Radio.Reply reply) {
         job.finished = true;
-        Radio.Hold hold = reply.hold();
-        return outcome(job.key.sensor(), job.key.seq(), reply)
-                .setArming(hold.arming())
-                .setEdges(hold.edges())
-                .setBurst(hold.burst())
-                .setProblem(reply.problem());
-    }
-
-    private static Outcome.Builder outcome(String sensor, long seq, Radio.Reply reply) {
         Outcome.Builder outcome = Outcome.newBuilder()
-                .setSensor(sensor)
-                .setSeq(seq)
+                .setSensor(job.key.sensor())
+                .setSeq(job.key.seq())
                 .setResult(reply.result())
                 .setValue(reply.value())
-                .setIsBoolean(reply.isBoolean());
+                .setIsBoolean(reply.isBoolean())
+                .setProblem(reply.problem());
         reply.ageMillis().ifPresent(outcome::setAgeMs);
         return outcome;
     }
 
     private void send(Asker asker, Report.Builder report) {
         long nowMillis = nowMillis();
-        report.setSender(asker.sender)
-                .setNonce(asker.nonce)
+        report.setSender(asker.origin.getSender())
+                .setNonce(asker.origin.getNonce())
                 .setGateway(gateway)
                 .setBootId(bootId)
                 .setClockMs(nowMillis)
                 .setWallMs(clock.wallMillis())
                 .setSettledMs(settle(nowMillis))
                 .setOffered(offered)
-                .setReportsHeard(reportsHeard)
-                .setSleptMs(suspends.sleptMillis())
-                .setCanArm(true)
-                .setDeafUntilMs(deafUntilMillis);
+                .setSleptMs(suspends.sleptMillis());
         asker.answered = true;
         asker.peer.send(report.build().toByteArray());
     }

@@ -17,6 +17,7 @@ import org.harbinger.protocol.wire.Probe;
 import org.harbinger.protocol.wire.Report;
 import org.harbinger.protocol.wire.Request;
 import org.harbinger.protocol.wire.Result;
+import org.harbinger.protocol.wire.WakeUp;
 import org.harbinger.runtime.Host;
 import org.harbinger.runtime.Peer;
 import org.harbinger.runtime.Role;
@@ -34,6 +35,7 @@ class RelayTest {
         final Simulation simulation = new Simulation(1);
         final Machine machine = simulation.addMachine("g1", Role.GATEWAY, 1);
         final Host host = machine.boot();
+        Listener listener;
         final Relay relay = new Relay(
                 "g1", READS_PER_SECOND, this, host.clock(), host.loops().getFirst(), host.newRandom());
         final List<Report> reports = new ArrayList<>();
@@ -46,6 +48,25 @@ class RelayTest {
             ask("g1", List.of());
             runMillis(1);
             bootId = reports.removeFirst().getBootId();
+        }
+
+        @Override
+        public void listen(Listener next) {
+            listener = next;
+        }
+
+        /** The wake-ups that a leader of some cluster is sent from now on. */
+        List<Report> listenAs(long cluster, long leader, int millis) {
+            List<Report> heard = new ArrayList<>();
+            Request.Builder request = Request.newBuilder()
+                    .setCluster(cluster)
+                    .setSender(leader)
+                    .setGateway("g1")
+                    .setListenMs(millis);
+            relay.receive(new Recorder(Role.SERVER, heard), request.build().toByteArray());
+            runMillis(1);
+            heard.clear();
+            return heard;
         }
 
         @Override
@@ -253,6 +274,60 @@ class RelayTest {
         assertThat(bench.reports).extracting(Report::getGateway).containsExactly("g1", "g1");
         assertThat(bench.sentSeqs).isEmpty();
         assertThat(bench.outcomes()).isEmpty();
+    }
+
+    @Test
+    void tellsEachListenerOfAWakeUpOnceUntilItsWishRunsOut() {
+        Bench bench = new Bench();
+        List<Report> brief = bench.listenAs(1, 1, 1_000);
+        List<Report> greedy = bench.listenAs(1, 2, -1);
+        List<Report> deaf = bench.listenAs(1, 3, 0);
+
+        bench.listener.awake("a", 10_000);
+        bench.listener.awake("b", 10_000);
+        bench.runMillis(2_000);
+        bench.listener.awake("c", 10_000);
+        bench.runMillis(60_000);
+        bench.listener.awake("d", 10_000);
+        bench.runMillis(1_000);
+
+        assertThat(brief)
+                .singleElement()
+                .satisfies(report -> assertThat(report.getWakeUps(1).getUntilMs() - report.getClockMs())
+                        .isBetween(9_900L, 10_000L));
+        assertThat(greedy)
+                .flatMap(Report::getWakeUpsList)
+                .map(WakeUp::getSensor)
+                .containsExactly("a", "b", "c");
+        assertThat(deaf).isEmpty();
+        assertThat(bench.sentSeqs).isEmpty();
+    }
+
+    @Test
+    void tellsNoWakeUpToAClusterThatItNoLongerServes() {
+        Bench bench = new Bench();
+        List<Report> other = bench.listenAs(1, 1, 60_000);
+        List<Report> served = bench.listenAs(2, 2, 60_000);
+        assertThat(bench.answers(2, "g1", List.of(bench.probe(1, 1_000)))).isTrue();
+
+        bench.listener.awake("a", 10_000);
+        bench.runMillis(1_000);
+
+        assertThat(served).hasSize(1);
+        assertThat(other).isEmpty();
+    }
+
+    @Test
+    void dropsTheWakeUpsThatItHasNoRoomForAndThenGoesOn() {
+        Bench bench = new Bench();
+        List<Report> heard = bench.listenAs(1, 1, 60_000);
+
+        IntStream.range(0, 3 * WakeUps.MOST_WAITING).forEach(n -> bench.listener.awake("s" + n, 10_000));
+        bench.runMillis(1_000);
+        bench.listener.awake("later", 10_000);
+        bench.runMillis(1_000);
+
+        assertThat(heard).map(Report::getWakeUpsCount).containsExactly(WakeUps.MOST_WAITING, 1);
     }
 
     @Test

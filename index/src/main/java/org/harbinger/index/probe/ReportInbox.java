@@ -12,7 +12,7 @@ import org.harbinger.protocol.wire.Report;
 /** The reports that wait for one leader's loop. Each gateway has room of its own, so none can crowd out another. Thread-safe. */
 final class ReportInbox {
     private static final long MOST_BYTES_A_GATEWAY = 4 << 20;
-    /** What a parsed report, outcome or crossing takes beyond its text. */
+    /** What a parsed report, outcome or wake-up takes beyond its text. */
     private static final long BYTES_AN_OBJECT = 128;
 
     record Arrival(Report report, long atMillis) {}
@@ -50,6 +50,6 @@ final class ReportInbox {
 
     private static long bytesOf(Report report) {
         return report.getSerializedSize()
-                + BYTES_AN_OBJECT * (1 + report.getOutcomesCount() + report.getCrossingsCount());
+                + BYTES_AN_OBJECT * (1 + report.getOutcomesCount() + report.getWakeUpsCount());
     }
 }

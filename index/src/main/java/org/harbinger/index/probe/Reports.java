@@ -20,7 +20,7 @@ final class Reports {
 
     private Reports() {}
 
-    /** Leaves out the outcomes that are over the limit, as if they had been lost, and the crossings of arms, which nothing reads. */
+    /** Leaves out the outcomes and wake-ups that are over the limit, as if they had been lost. */
     static Report parse(byte[] frame) throws IOException {
         if (frame.length <= SMALL_FRAME_BYTES) {
             return PARSER.parseFrom(frame);
@@ -29,10 +29,11 @@ final class Reports {
         ByteString.Output kept = ByteString.newOutput();
         CodedOutputStream out = CodedOutputStream.newInstance(kept);
         int outcomes = 0;
+        int wakeUps = 0;
         for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
             int field = WireFormat.getTagFieldNumber(tag);
             if ((field == Report.OUTCOMES_FIELD_NUMBER && ++outcomes > MOST_OUTCOMES)
-                    || field == Report.CROSSINGS_FIELD_NUMBER) {
+                    || (field == Report.WAKE_UPS_FIELD_NUMBER && ++wakeUps > MOST_OUTCOMES)) {
                 in.skipField(tag);
             } else {
                 in.skipField(tag, out);

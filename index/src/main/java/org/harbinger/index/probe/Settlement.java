@@ -126,7 +126,8 @@ final class Settlement {
                 .setEnding(endingOf(outcome.getResult()))
                 .setValue(outcome.getValue())
                 .setIsBoolean(outcome.getIsBoolean())
-                .setUnknownSensor(outcome.getResult() == Result.RESULT_UNKNOWN_SENSOR)
+                .setUnknownSensor(outcome.getResult() == Result.RESULT_UNKNOWN_SENSOR
+                        || outcome.getResult() == Result.RESULT_ASLEEP)
                 .setProblem(ProblemText.clean(outcome.getProblem()))
                 .setPaysForOldArm(true)
                 .setRules(Readings.RULES);
@@ -140,7 +141,7 @@ final class Settlement {
             case RESULT_STALE_READING -> Ending.ENDING_STALE_READING;
             case RESULT_NO_REPLY -> Ending.ENDING_NO_REPLY;
             case RESULT_OUT_OF_SERVICE -> Ending.ENDING_OUT_OF_SERVICE;
-            case RESULT_BUSY, RESULT_UNKNOWN_SENSOR -> Ending.ENDING_NOT_SENT;
+            case RESULT_BUSY, RESULT_UNKNOWN_SENSOR, RESULT_ASLEEP -> Ending.ENDING_NOT_SENT;
             case RESULT_EXPIRED, RESULT_UNSPECIFIED, UNRECOGNIZED -> Ending.ENDING_UNKNOWN;
         };
     }

@@ -7,6 +7,7 @@ import java.util.List;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.TestCluster.Transmission;
+import org.harbinger.protocol.Radio.Reply;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -36,6 +37,27 @@ class ChangedBudgetTest {
         demandFor(2 * 3_600);
 
         assertThat(mostInAnHour()).isEqualTo(budget);
+    }
+
+    /** Probes that are lost cost as much as those that are answered, and the retries must not pass the budget either. */
+    @ParameterizedTest
+    @CsvSource({"1, false", "6, false", "11, true", "29, true"})
+    void shouldKeepALoweredBudgetOnALossyRadioAndInAnotherShard(int budget, boolean changesKind) {
+        put(dock("north", 30));
+        cluster.settle();
+        demandFor(10);
+        Sensor lowered = new Sensor(
+                "d", changesKind ? "air-monitor" : TestCluster.KIND, "north", 51.5, -0.12, "", 0, budget, false);
+        put(lowered);
+        cluster.transmissions.get("d").clear();
+
+        for (int step = 0; step < 2 * 360; step++) {
+            cluster.reply = cluster.transmissions.get("d").size() % 4 == 1 ? Reply.NONE : Reply.fresh(7);
+            cluster.demand(lowered);
+            cluster.runSeconds(10);
+        }
+
+        assertThat(mostInAnHour()).isBetween(Math.max(1, budget - 3), budget);
     }
 
     @ParameterizedTest

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
+import com.google.protobuf.UnknownFieldSet;
 import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
 import java.util.ArrayList;
@@ -17,16 +18,15 @@ import java.util.stream.IntStream;
 import org.harbinger.api.Label;
 import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
-import org.harbinger.core.geo.Cells;
 import org.harbinger.index.ArmedDocks;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.protocol.Relay;
-import org.harbinger.protocol.wire.Arming;
 import org.harbinger.protocol.wire.Outcome;
 import org.harbinger.protocol.wire.Report;
 import org.harbinger.protocol.wire.Request;
 import org.harbinger.protocol.wire.Result;
+import org.harbinger.protocol.wire.WakeUp;
 import org.harbinger.runtime.Host;
 import org.harbinger.runtime.Network;
 import org.harbinger.runtime.Peer;
@@ -63,6 +63,7 @@ class RogueGatewayTest {
         assertThat(cluster.transmissions).containsKey("n");
     }
 
+    /** Field 9 of 0.4.0's reports held what armed sensors had sent. */
     @Test
     void shouldTakeNoCrossing() {
         Outcome.Builder crossing = Outcome.newBuilder()
@@ -70,13 +71,15 @@ class RogueGatewayTest {
                 .setSeq(2)
                 .setResult(Result.RESULT_STALE_READING)
                 .setValue(3)
-                .setAgeMs(0)
-                .setKey(Cells.of(southern.lat(), southern.lon()));
+                .setAgeMs(0);
+        UnknownFieldSet.Field.Builder crossings = UnknownFieldSet.Field.newBuilder();
+        Collections.nCopies(5_000, crossing.build().toByteString()).forEach(crossings::addLengthDelimited);
+        UnknownFieldSet old =
+                UnknownFieldSet.newBuilder().addField(9, crossings.build()).build();
         cluster.demand(southern);
-        restartAltering("south", report -> report.addAllCrossings(Collections.nCopies(5_000, crossing.build())));
+        restartAltering("south", report -> report.setUnknownFields(old));
         cluster.runSeconds(60);
 
-        assertThat(requests).isNotEmpty().allMatch(request -> !request.hasWatch() && request.getSavedCount() == 0);
         assertThat(cluster.await(cluster.registry().get("s")).reading().value()).isEqualTo(7);
         assertThat(cluster.demand(northern).rows().label(0)).isEqualTo(Label.VERIFIED_MATCH);
     }
@@ -108,7 +111,7 @@ class RogueGatewayTest {
         cluster.radios = _ -> docks;
         restartAltering("south", report -> {
             report.getOutcomesBuilderList().forEach(outcome -> spoil(outcome, 0.1, random));
-            report.addCrossings(spoil(broken(northern), 0.3, random));
+            report.addWakeUps(spoil(WakeUp.newBuilder().setSensor(northern.id()), 0.3, random));
             spoil(report, 0.003 * (seed % 3), random);
         });
         for (int second = 0; second < 900; second += 5) {
@@ -167,14 +170,6 @@ class RogueGatewayTest {
             }
         }
         return message;
-    }
-
-    private static Outcome.Builder broken(Sensor sensor) {
-        return Outcome.newBuilder()
-                .setSensor(sensor.id())
-                .setSeq(1)
-                .setArming(Arming.ARMING_BROKEN)
-                .setKey(Cells.of(sensor.lat(), sensor.lon()));
     }
 
     private void restartAltering(String gateway, Consumer<Report.Builder> alter) {

@@ -91,8 +91,7 @@ class SensorProblemsTest {
 
     @Test
     void shouldChargeForAnUnusableReplyAndNameItWhicheverServerLeads() {
-        cluster.reply = new Reply(
-                Result.RESULT_NO_REPLY, 0, OptionalLong.empty(), false, Radio.Hold.UNKNOWN, "it has \u001b[2Jstatus");
+        cluster.reply = new Reply(Result.RESULT_NO_REPLY, 0, OptionalLong.empty(), false, "it has \u001b[2Jstatus");
         cluster.await(cluster.registry().put(sensor));
         assertThat(cluster.demand(sensor).rows().label(0)).isEqualTo(Label.UNCHECKED);
         cluster.runSeconds(3);

@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.stream.IntStream;
 import org.harbinger.protocol.wire.Outcome;
 import org.harbinger.protocol.wire.Report;
+import org.harbinger.protocol.wire.WakeUp;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -15,8 +16,8 @@ class ReportInboxTest {
     private static final Report FLOOD = Report.newBuilder()
             .setGateway("south")
             .addAllOutcomes(Collections.nCopies(100_000, Outcome.getDefaultInstance()))
-            .addAllCrossings(Collections.nCopies(400_000, Outcome.getDefaultInstance()))
-            .setReportsHeard(7)
+            .addAllWakeUps(Collections.nCopies(400_000, WakeUp.getDefaultInstance()))
+            .setOffered(7)
             .build();
 
     @Test
@@ -24,8 +25,8 @@ class ReportInboxTest {
         Report read = Reports.parse(FLOOD.toByteArray());
 
         assertThat(read.getOutcomesCount()).isEqualTo(4_096);
-        assertThat(read.getCrossingsCount()).isZero();
-        assertThat(read.getReportsHeard()).isEqualTo(7);
+        assertThat(read.getWakeUpsCount()).isEqualTo(4_096);
+        assertThat(read.getOffered()).isEqualTo(7);
     }
 
     @Test

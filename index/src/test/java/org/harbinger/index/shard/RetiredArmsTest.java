@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import org.harbinger.api.ClusterVersion;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.shard.old.ArmRows;
+import org.harbinger.index.shard.old.Origin;
 import org.harbinger.index.shard.old.RetiredArms;
 import org.harbinger.index.shard.old.Terms;
 import org.harbinger.index.shard.old.UnseenArm;
@@ -26,7 +27,6 @@ import org.harbinger.index.shard.wire.Command;
 import org.harbinger.index.shard.wire.Place;
 import org.harbinger.index.shard.wire.Registration;
 import org.harbinger.index.shard.wire.Reporting;
-import org.harbinger.protocol.Radio;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -88,7 +88,7 @@ class RetiredArmsTest {
         assertThat(capOf(false, 7, Reporting.newBuilder())).as("never armed").isEqualTo(ReadCaps.NONE);
         assertThat(capOf(true, 7, Reporting.newBuilder())).as("not armed yet").isEqualTo(15);
         assertThat(capOf(true, 7, Reporting.newBuilder().setUnarmable(true))).isEqualTo(ReadCaps.NONE);
-        assertThat(capOf(true, 7, behind(Radio.ENDPOINT_WITHOUT_ARMS))).isEqualTo(ReadCaps.NONE);
+        assertThat(capOf(true, 7, behind(Origin.ENDPOINT_WITHOUT_ARMS))).isEqualTo(ReadCaps.NONE);
         assertThat(capOf(false, 7, behind(7).setMayHoldArm(true)))
                 .as("switched off")
                 .isEqualTo(15);

@@ -3,9 +3,7 @@ package org.harbinger.index.upgrade;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -31,8 +29,6 @@ import org.harbinger.index.directory.Registry.Registered;
 import org.harbinger.index.metadata.ApiKey;
 import org.harbinger.index.shard.OldReplicas;
 import org.harbinger.protocol.Relay;
-import org.harbinger.protocol.wire.Probe;
-import org.harbinger.protocol.wire.Request;
 import org.harbinger.runtime.Host;
 import org.harbinger.runtime.Loop;
 import org.harbinger.runtime.Role;
@@ -54,7 +50,6 @@ class ReleasedArmsTest {
     private final Simulation sim = new Simulation(1, ReleasedFolders.AFTER_THE_SAMPLES_MILLIS);
     private final Site site = new Site(sim);
     private final ArmedDocks docks = new ArmedDocks(sim);
-    private final List<Request> requests = new ArrayList<>();
     private final Map<String, Long> shownSeqs = new HashMap<>();
     private final List<String> reporting = new ArrayList<>(ARMED);
     private Machine gateway;
@@ -87,9 +82,6 @@ class ReleasedArmsTest {
         }
         assertThat(mostInAnHour("lowered")).isBetween(15L, 30L);
         assertThat(mostInAnHour("plain")).isBetween(24L, sample.equals("armed") ? 30L : 25L);
-        assertThat(requests).noneMatch(Request::hasWatch);
-        assertThat(requests.stream().flatMap(request -> request.getProbesList().stream()))
-                .noneMatch(Probe::hasArm);
     }
 
     @Test
@@ -201,14 +193,7 @@ class ReleasedArmsTest {
     private void startGateway() {
         Host host = gateway.boot();
         Relay relay = new Relay("g", 1_000, docks, host.clock(), host.loops().getFirst(), host.newRandom());
-        host.network().listen(GATEWAY_ADDRESS, (from, frame) -> {
-            try {
-                requests.add(Request.parseFrom(frame));
-            } catch (InvalidProtocolBufferException e) {
-                throw new UncheckedIOException(e);
-            }
-            relay.receive(from, frame);
-        });
+        host.network().listen(GATEWAY_ADDRESS, relay);
     }
 
     private void resumeGateway() {

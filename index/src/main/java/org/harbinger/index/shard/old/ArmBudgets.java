@@ -9,7 +9,6 @@ import org.harbinger.index.shard.wire.Close;
 import org.harbinger.index.shard.wire.Crossing;
 import org.harbinger.index.shard.wire.Held;
 import org.harbinger.index.shard.wire.OpenCharge;
-import org.harbinger.protocol.Radio;
 
 /**
  * Decides when a sensor's budget is split between reads and an arm.
@@ -102,7 +101,7 @@ public final class ArmBudgets {
             abandon(state, slot);
         }
         if (close.getEndpoint() != 0
-                && close.getEndpoint() != Radio.ENDPOINT_WITHOUT_ARMS
+                && close.getEndpoint() != Origin.ENDPOINT_WITHOUT_ARMS
                 && before.unseen().isUncounted()) {
             allowForUnseenArm(state, slot, charge);
         } else if (close.getEndpoint() != 0 && before.unseen() == UnseenArm.DUE) {
@@ -147,8 +146,8 @@ public final class ArmBudgets {
         if (close.getEndpoint() == 0) {
             return state.saferRules() && arm.endpoint() != 0 && close.getHeld() != Held.HELD_UNKNOWN;
         }
-        if (arm.unplacedBoot() == Origin.ANY_BOOT && arm.endpoint() == Radio.ENDPOINT_WITHOUT_ARMS) {
-            return close.getEndpoint() != Radio.ENDPOINT_WITHOUT_ARMS;
+        if (arm.unplacedBoot() == Origin.ANY_BOOT && arm.endpoint() == Origin.ENDPOINT_WITHOUT_ARMS) {
+            return close.getEndpoint() != Origin.ENDPOINT_WITHOUT_ARMS;
         }
         if (arm.unplacedBoot() != 0) {
             return arm.unplacedBoot() != charge.getBootId() || !close.getOnlyEndpoint();

@@ -13,7 +13,6 @@ import org.harbinger.index.shard.wire.GatewayNews;
 import org.harbinger.index.shard.wire.GatewayNews.Condition;
 import org.harbinger.index.shard.wire.Held;
 import org.harbinger.index.shard.wire.OpenCharge;
-import org.harbinger.protocol.Radio.Hold;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,7 +67,8 @@ final class Arming {
     private static Terms termsTaken(Close close, OpenCharge charge) {
         ArmTerms.Builder terms = charge.getArm().toBuilder();
         if (close.getBurst() == 1 && charge.getBudget() != 0) {
-            terms.setGapMs(Math.max(terms.getGapMs(), Hold.singleGapMillis(terms.getGapMs(), terms.getBurst())));
+            terms.setGapMs(
+                    Math.max(terms.getGapMs(), SharedBudget.singleGapMillis(terms.getGapMs(), terms.getBurst())));
         }
         return ArmRows.terms(terms.build()).limitedTo(close.getEdges(), close.getBurst());
     }

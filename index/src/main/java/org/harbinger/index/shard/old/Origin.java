@@ -20,6 +20,9 @@ public record Origin(
         int failedTries,
         int abandonedArms,
         UnseenArm unseen) {
+    /** The endpoint that 0.4.0's gateway gave for a way to a sensor that can carry no arm, such as HTTP. */
+    public static final long ENDPOINT_WITHOUT_ARMS = 2;
+
     public static final Origin NONE = new Origin("", 0, 0, 0, 0, 0, UnseenArm.NONE);
     public static final long ANY_BOOT = 2;
 

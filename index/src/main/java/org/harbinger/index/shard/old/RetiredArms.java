@@ -8,7 +8,6 @@ import org.harbinger.index.shard.ShardState;
 import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.Registration;
 import org.harbinger.index.shard.wire.Reporting;
-import org.harbinger.protocol.Radio;
 
 /**
  * Turns all that releases up to 0.4.0 recorded of a sensor's arms into its {@linkplain ReadCaps read cap}, which is the rate of
@@ -110,7 +109,7 @@ public final class RetiredArms {
     /** A sensor with {@code reports} counts even if no arm is on record, since a later recovery may find it on an old replica. */
     private static boolean mayBeArmed(Registration row, Carried old, boolean historyLost) {
         Reporting known = old.getReporting();
-        if (known.getOrigin().getEndpoint() == Radio.ENDPOINT_WITHOUT_ARMS
+        if (known.getOrigin().getEndpoint() == Origin.ENDPOINT_WITHOUT_ARMS
                 && !known.hasArm()
                 && !old.getOpenCharge().hasArm()) {
             return false;

@@ -17,6 +17,11 @@ public final class SharedBudget {
     /** What an arm that nobody acknowledges can still cost, at any time: one report and its four repeats. */
     public static final int ABANDONED_ARM_CONTACTS = 5;
 
+    /** What a bucket earns in this time, and what it saves, are the sensor's part of an hour's budget. */
+    private static final int HOUR_MILLIS = 3_641_000;
+    /** Reads earn their part of it in this time, so reports that do the same are no faster. */
+    private static final int EARNING_MILLIS = 3_900_000;
+
     private SharedBudget() {}
 
     public static int readsPerHour(int budget) {
@@ -31,6 +36,15 @@ public final class SharedBudget {
     /** The shortest time in which it may earn one. */
     public static int leastGapMillis(int budget) {
         return (int) Math.ceilDiv(Ledger.WINDOW_MILLIS, armShare(budget) - burst(budget));
+    }
+
+    /**
+     * The gap, in whole seconds, of a sensor that saves a single report and does not wait to repeat it, under an arm with this gap and
+     * burst. Nobody can count the tries that were lost, so each report is taken to use all five. 0 if the arm cannot afford one in an hour.
+     */
+    static int singleGapMillis(int gapMillis, int burst) {
+        int reportsAnHour = (burst + HOUR_MILLIS / Math.max(1, gapMillis)) / ABANDONED_ARM_CONTACTS;
+        return reportsAnHour == 0 ? 0 : 1000 * Math.ceilDiv(EARNING_MILLIS / 1000, reportsAnHour);
     }
 
     private static int armShare(int budget) {

@@ -3,7 +3,7 @@ package org.harbinger.index.shard.old;
 import java.util.List;
 
 /**
- * What a sensor is asked to report. gateway.proto says what each part means to the sensor.
+ * What a sensor is asked to report. The gateway.proto of 0.4.0 says what each part means to the sensor.
  *
  * @param edges the most useful first
  */

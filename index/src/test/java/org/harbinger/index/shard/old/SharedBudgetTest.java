@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -50,6 +51,45 @@ class SharedBudgetTest {
         }
         for (int i = budget; i < contacts.size(); i++) {
             assertThat(contacts.get(i) - contacts.get(i - budget)).isGreaterThanOrEqualTo(3_640_000);
+        }
+    }
+
+    @Property(seed = "3", tries = 150)
+    void theSameHoldsForAStockDeviceWhoseEveryReportTakesFiveTriesAtOnce(@ForAll long seed) {
+        Random luck = new Random(seed);
+        int budget = luck.nextBoolean() ? 30 : luck.nextInt(9, 30);
+        int changeOdds = 1 + luck.nextInt(30);
+        long gap = SharedBudget.singleGapMillis(SharedBudget.leastGapMillis(budget), SharedBudget.burst(budget));
+        List<Long> contacts = new ArrayList<>();
+        long fullAt = 0;
+        long reportAt = Long.MAX_VALUE;
+        boolean wanted = false;
+        boolean shared = false;
+        boolean hoarding = false;
+        for (long now = 0; now < 30 * 3_600_000L; now += 2_000) {
+            hoarding ^= luck.nextInt(hoarding ? 500 : 2_500) == 0;
+            if (!hoarding && now >= reportAt) {
+                reportAt = now + gap;
+                contacts.addAll(Collections.nCopies(5, now));
+            }
+            if (!hoarding && Ledger.allows(fullAt, now)) {
+                contacts.add(now);
+                wanted ^= luck.nextInt(changeOdds) == 0;
+                shared |= wanted;
+                fullAt = Ledger.afterContact(fullAt, now, shared ? SharedBudget.readsPerHour(budget) : budget);
+                if (luck.nextInt(10) > 0) {
+                    reportAt = wanted ? Math.min(reportAt, now + gap) : Long.MAX_VALUE;
+                    if (shared && !wanted && luck.nextInt(10) > 0) {
+                        shared = false;
+                        fullAt = SharedBudget.afterReportWithRepeats(fullAt, now, budget);
+                    }
+                }
+            }
+        }
+        for (int i = budget; i < contacts.size(); i++) {
+            assertThat(contacts.get(i) - contacts.get(i - budget))
+                    .as("of %d", budget)
+                    .isGreaterThanOrEqualTo(3_640_000);
         }
     }
 

@@ -8,7 +8,6 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
-import org.harbinger.api.Refusal;
 import org.harbinger.field.world.World;
 import org.harbinger.lab.baseline.Baseline;
 import org.harbinger.lab.baseline.Baselines;
@@ -56,10 +55,6 @@ final class ReplayCommand implements Callable<Integer> {
         Baseline baseline = policy.equals(Comparison.PRODUCT) ? null : Baseline.named(policy);
         Replay.Setup setup = options.setup();
         World world = options.worldOptions.world();
-        Refusal.require(
-                baseline == null || baseline.appliesTo(world.scenario()),
-                "--policy",
-                policy + " needs a scenario with city.reporting");
         Files.createDirectories(options.out);
         PrintWriter console = spec.commandLine().getOut();
         if (baseline != null) {

@@ -24,8 +24,7 @@ public final class FieldProcess implements AutoCloseable {
     private FieldProcess(World world, Timeline timeline, ContactLog log, OfferLog offers, Host host) {
         this.offers = offers;
         this.log = log;
-        this.field = new SensorField(
-                world, timeline, host.clock()::wallMillis, log, host.loops().getFirst());
+        this.field = new SensorField(world, timeline, host.clock()::wallMillis, log);
         field.onOffer(offers);
         this.control = new FieldControl(field, world.city(), gateways);
     }

@@ -1,21 +1,14 @@
 package org.harbinger.field.gateway;
 
-import java.util.Map;
-import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.harbinger.field.scenario.Event;
 import org.harbinger.field.world.ContactOutcome;
-import org.harbinger.field.world.Device;
 import org.harbinger.field.world.Timeline;
 import org.harbinger.field.world.World;
 import org.harbinger.protocol.Relay;
 import org.harbinger.runtime.Host;
-import org.harbinger.runtime.Loop;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The city's sensors as gateways see them. It counts and logs every contact and prevents none: any gateway reaches any
@@ -26,9 +19,6 @@ public final class SensorField {
     private final LongSupplier trueUnixMillis;
     private final Consumer<Transmission> listener;
     private final AtomicIntegerArray contacts;
-    private final Device.Timers timers;
-    private final Map<Integer, Device> devices = new ConcurrentHashMap<>();
-    private final Map<Integer, Mast> masts = new ConcurrentHashMap<>();
     private volatile Timeline timeline;
     private volatile boolean radioOn = true;
     private volatile OfferListener offers = (_, _) -> {};
@@ -44,25 +34,8 @@ public final class SensorField {
      *
      * @param trueUnixMillis a clock that no injected fault moves
      * @param listener hears of each transmission as it leaves, from any thread
-     * @param sensorsLoop runs the timers of armed sensors; no injected fault stops it
      */
-    public SensorField(
-            World world,
-            Timeline timeline,
-            LongSupplier trueUnixMillis,
-            Consumer<Transmission> listener,
-            Loop sensorsLoop) {
-        this.timers = new Device.Timers() {
-            @Override
-            public long nowMillis() {
-                return SensorField.this.nowMillis();
-            }
-
-            @Override
-            public void after(long delayMillis, Runnable task) {
-                sensorsLoop.schedule(TimeUnit.MILLISECONDS.toNanos(delayMillis), task);
-            }
-        };
+    public SensorField(World world, Timeline timeline, LongSupplier trueUnixMillis, Consumer<Transmission> listener) {
         this.world = world;
         this.timeline = timeline;
         this.trueUnixMillis = trueUnixMillis;
@@ -78,7 +51,13 @@ public final class SensorField {
                 host.network(),
                 host.loops().get(gateway % host.loops().size()),
                 hostPort,
-                loop -> new Relay(id, readsPerSecond, raiseMast(gateway, loop), host.clock(), loop, host.newRandom()));
+                loop -> new Relay(
+                        id,
+                        readsPerSecond,
+                        new Mast(this, world, gateway, loop),
+                        host.clock(),
+                        loop,
+                        host.newRandom()));
     }
 
     /** How often this field has contacted a sensor. */
@@ -98,7 +77,6 @@ public final class SensorField {
     public void startStorm() {
         int sensors = Math.min(world.city().initialSensors(), 300_000);
         world.truth().startStorm(new Event.Storm(nowMillis(), sensors, 20_000, 180_000));
-        devices.values().forEach(Device::watch);
     }
 
     /** With the radio off, nothing is transmitted or logged, and no sensor replies. */
@@ -123,47 +101,8 @@ public final class SensorField {
     ContactOutcome probe(int gateway, int sensor, long seq) {
         long unixMillis = trueUnixMillis.getAsLong();
         ContactOutcome contact = world.radio().contact(sensor, timeline.scenarioMillis(unixMillis));
-        log(new Transmission(unixMillis, gateway, sensor, contact.outcome(), seq, contact.value()));
+        contacts.incrementAndGet(sensor);
+        listener.accept(new Transmission(unixMillis, gateway, sensor, contact.outcome(), seq, contact.value()));
         return contact;
-    }
-
-    /** Null for a sensor that cannot report. */
-    @Nullable
-    Device device(int sensor) {
-        return world.city().reports(sensor)
-                ? devices.computeIfAbsent(sensor, _ -> new Device(world, timers, sensor))
-                : null;
-    }
-
-    /** Leads to whichever boot of the gateway is the latest. */
-    Device.Uplink uplink(int gateway) {
-        return (sensor, seq, report, ageMillis, answer) -> {
-            if (radioOn) {
-                Mast mast = Objects.requireNonNull(masts.get(gateway));
-                noteOffer(gateway);
-                boolean heard = report.outcome() != ContactOutcome.Outcome.REPORT_LOST && mast.hasRoomForReport();
-                log(new Transmission(
-                        trueUnixMillis.getAsLong(),
-                        gateway,
-                        sensor,
-                        heard ? report.outcome() : ContactOutcome.Outcome.REPORT_LOST,
-                        seq,
-                        heard ? report.value() : Double.NaN));
-                if (heard) {
-                    mast.hear(sensor, seq, report, ageMillis, answer);
-                }
-            }
-        };
-    }
-
-    private void log(Transmission row) {
-        contacts.incrementAndGet(row.sensor());
-        listener.accept(row);
-    }
-
-    private Mast raiseMast(int gateway, Loop loop) {
-        Mast mast = new Mast(this, world, gateway, loop);
-        masts.put(gateway, mast);
-        return mast;
     }
 }

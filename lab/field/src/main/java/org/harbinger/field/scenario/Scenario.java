@@ -143,7 +143,6 @@ public record Scenario(
      * The sensors, and what they are like.
      *
      * @param recordedDays for some kinds, the date of the recording on which measuring starts
-     * @param reporting for some kinds, the share of sensors that can be armed
      * @param places where queries are centred
      * @param maxAgeSeconds every kind's {@code max_age_s}, if not their own
      */
@@ -156,8 +155,6 @@ public record Scenario(
             Likeness truth,
             Map<String, LocalDate> recordedDays,
             WeakBatteries weakBatteries,
-            Map<String, Double> reporting,
-            Firmware firmware,
             UplinkSpec uplinks,
             int places,
             OptionalInt maxAgeSeconds) {
@@ -171,8 +168,6 @@ public record Scenario(
                     truth,
                     recordedDays,
                     weakBatteries,
-                    reporting,
-                    firmware,
                     newUplinks,
                     places,
                     newMaxAge);
@@ -182,14 +177,6 @@ public record Scenario(
     /** The share of the sensors that send their values by themselves, and how often. */
     public record UplinkSpec(double share, long everyMillis) {
         public static final UplinkSpec NONE = new UplinkSpec(0, 3_600_000);
-    }
-
-    /** What a sensor that reports can do. */
-    public enum Firmware {
-        /** All that an arm can ask. */
-        FULL,
-        /** What CoAP's conditional attributes can say: two edges, and a least gap that starts again with each arm. */
-        STOCK_COAP
     }
 
     /** Which sensors move alike. */

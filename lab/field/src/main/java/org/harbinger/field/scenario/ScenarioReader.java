@@ -104,9 +104,7 @@ final class ScenarioReader {
                 "truth",
                 "recorded_day",
                 "weak_batteries",
-                "reporting",
-                "uplinks",
-                "firmware");
+                "uplinks");
         Section mix = city.section("mix");
         List<KindShare> shares =
                 mix.keys().stream().map(kind -> kindShare(mix, kind)).toList();
@@ -128,8 +126,6 @@ final class ScenarioReader {
                 truth,
                 byKind(city, "recorded_day", mix.keys(), Section::date),
                 weakBatteries(city),
-                byKind(city, "reporting", mix.keys(), (shareOf, kind) -> shareOf.number(kind, 0, 1)),
-                city.has("firmware") ? city.constant("firmware", Scenario.Firmware.values()) : Scenario.Firmware.FULL,
                 uplinks(city),
                 Math.ceilDiv(sensors, SENSORS_PER_PLACE),
                 OptionalInt.empty());

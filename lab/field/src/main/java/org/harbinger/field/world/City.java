@@ -98,11 +98,6 @@ public final class City {
         return hasWeakBattery(sensor) ? scenario.city().weakBatteries().readsPerHour() : Scenario.FULL_READS_PER_HOUR;
     }
 
-    /** Whether the sensor can be armed. */
-    public boolean reports(int sensor) {
-        return devices.unit(sensor, 1) < scenario.city().reporting().getOrDefault(kindName(sensor), 0.0);
-    }
-
     public double lat(int sensor) {
         return degrees(MIDDLE_LAT, north[sensor] / METERS_PER_DEGREE_NORTH);
     }

@@ -3,7 +3,7 @@ package org.harbinger.field.world;
 import org.harbinger.field.scenario.Event;
 
 /**
- * What came of one transmission to or from a sensor. Each costs the sensor a contact, whatever the outcome.
+ * What came of one transmission to a sensor. Each costs the sensor a contact, whatever the outcome.
  *
  * @param value what the reply carries, or NaN if none arrives
  * @param delayMillis how long until the gateway has the reply, or gives up on one
@@ -21,11 +21,7 @@ public record ContactOutcome(Outcome outcome, double value, int delayMillis) {
         REQUEST_LOST,
         REPLY_LOST,
         /** The sensor is dead, or in a gap. */
-        SILENT,
-        /** An armed sensor's report, or a repeat of one, that reached its gateway. */
-        REPORT,
-        REPORT_GARBLED,
-        REPORT_LOST;
+        SILENT;
 
         private final String spelling = Event.spelling(this);
 
@@ -36,16 +32,7 @@ public record ContactOutcome(Outcome outcome, double value, int delayMillis) {
 
         /** Whether the gateway gets the sensor's true value. */
         public boolean isAnswered() {
-            return this == READING || this == RESTARTED || this == REPORT;
-        }
-
-        public boolean isReport() {
-            return this == REPORT || this == REPORT_GARBLED || this == REPORT_LOST;
-        }
-
-        /** Whether this is a probe that the sensor heard. */
-        public boolean reachedSensor() {
-            return !isReport() && this != REQUEST_LOST && this != SILENT;
+            return this == READING || this == RESTARTED;
         }
     }
 }

@@ -36,11 +36,6 @@ public final class RadioModel {
         return draw(sensor, timeMillis, 0.5, luck.stream(sensor, timeMillis));
     }
 
-    /** The fate of a report, in a probe's terms: the report is the request, and its acknowledgement the reply. */
-    ContactOutcome report(int sensor, long timeMillis) {
-        return draw(sensor, timeMillis, 0.5, luck.stream(~sensor, timeMillis));
-    }
-
     /** The fate of a reading that a sensor takes, and sends by itself. */
     ContactOutcome uplink(int sensor, long timeMillis) {
         return draw(sensor, timeMillis, 0, luck.stream(Long.MIN_VALUE + sensor, timeMillis));

@@ -119,16 +119,13 @@ class LikenessTest {
     }
 
     @Test
-    void sharesOfTheFleetAreWeakOrReport() {
-        City city = new City(with("weak_batteries: {share: 0.1, reads_per_hour: 2}\n  reporting: {parking-bay: 0.5}"));
+    void sharesOfTheFleetAreWeak() {
+        City city = new City(with("weak_batteries: {share: 0.1, reads_per_hour: 2}"));
 
         assertThat(IntStream.range(0, 5000)
                         .filter(s -> city.readsPerHour(s) == 2)
                         .count())
                 .isBetween(430L, 570L);
-        assertThat(IntStream.range(0, 5000).filter(city::reports).mapToObj(city::kindName))
-                .hasSizeBetween(900, 1100)
-                .containsOnly("parking-bay");
     }
 
     @Test

@@ -1,11 +1,9 @@
 package org.harbinger.lab.baseline;
 
 import java.util.Arrays;
-import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import org.harbinger.field.scenario.Event;
-import org.harbinger.field.scenario.Scenario;
 
 /** The baselines by name, each with the one setting that is tuned for it. */
 public enum Baseline {
@@ -17,8 +15,6 @@ public enum Baseline {
     BAND(new Knob("doubt", 1e-4, 0.02, 0.5)),
     /** The same as {@code band}, tuned to pass {@code slices} and {@code abstaining} too. */
     BAND_GATED(new Knob("doubt", 1e-4, 0.02, 0.5)),
-    REPORT_ALL(new Knob("price", 1e-7, 0.02, 1e4)),
-    REPORT_DEMAND(new Knob("price", 1e-7, 0.02, 1e4)),
     RANK(new Knob("cut_off", 1e-4, 0.01, 0.5)),
     NAIVE(Knob.fixed("none", 1)),
     NEVER(Knob.fixed("doubt", 0.5)),
@@ -59,17 +55,6 @@ public enum Baseline {
     /** Whether it is one of the five that use no forecast, the best of which is the one to beat. */
     public boolean isRival() {
         return compareTo(DEMAND_CACHE) <= 0;
-    }
-
-    /** Whether a scenario has what it needs. */
-    public boolean appliesTo(Scenario scenario) {
-        return (this != REPORT_ALL && this != REPORT_DEMAND)
-                || !scenario.city().reporting().isEmpty();
-    }
-
-    /** The levels of demand from which it arms a sensor. Its knob is tuned for each. */
-    public List<Double> levels() {
-        return this == REPORT_DEMAND ? List.of(1e-5, 1e-4, 3e-4, 1e-3, 2e-3, 4e-3) : List.of(0.0);
     }
 
     /** Whether it answers from the product's forecasts. */

@@ -25,14 +25,9 @@ public record Baselines(Harness harness, Supplier<CityModels> models) {
 
     /** Runs a baseline on one kind, at a setting of its {@link Baseline#knob}, on the calling thread. */
     public Result run(Baseline baseline, String kind, double setting) {
-        return run(baseline, kind, setting, baseline.levels().getFirst());
-    }
-
-    /** The same, at one of its {@link Baseline#levels}. */
-    public Result run(Baseline baseline, String kind, double setting, double level) {
         return baseline == Baseline.POLL
                 ? poll(kind)
-                : harness.run(kind, world -> new RulePolicy(rule(baseline, setting, level, world)));
+                : harness.run(kind, world -> new RulePolicy(rule(baseline, setting, 0, world)));
     }
 
     /** The reference for the gates, on one kind. */
@@ -57,18 +52,17 @@ public record Baselines(Harness harness, Supplier<CityModels> models) {
                                 new RulePolicy(rule(Baseline.POLL, periodSeconds, (double) stagger / STAGGERS, world)));
     }
 
-    /** {@code variant} is a poller's stagger, or the level of demand from which sensors are armed. */
-    private Rule rule(Baseline baseline, double setting, double variant, Surroundings world) {
+    /** {@code stagger} is only for a poller. */
+    private Rule rule(Baseline baseline, double setting, double stagger, Surroundings world) {
         Past past = new Past(world);
         boolean polls = baseline == Baseline.POLL || baseline == Baseline.POLL_TUNED;
         double wholeCapacity = harness.scenario().radio().gatewayReadsPerSecond();
         Reader reader = new Reader(world, past.lastValues(), polls ? Gateway::readsPerSecond : _ -> wholeCapacity);
         return switch (baseline) {
-            case POLL, POLL_TUNED -> new PollRule(reader, setting, variant);
+            case POLL, POLL_TUNED -> new PollRule(reader, setting, stagger);
             case CACHE -> new CacheRule(reader, setting);
             case DEMAND_POLL -> new DemandPollRule(reader, past, setting);
             case DEMAND_CACHE -> new DemandCacheRule(reader, past, setting);
-            case REPORT_ALL, REPORT_DEMAND -> new ReportRule(reader, past, setting, variant);
             case BAND, BAND_GATED, NEVER -> band(reader, setting);
             case RANK -> new RankRule(reader, past, setting);
             case NAIVE -> new NaiveRule(reader);

@@ -8,7 +8,7 @@ import org.harbinger.core.ledger.Ledger;
  * past rate of crossing the asked edge, m its demand and w its share of a waiting query. It reads ahead only for queries
  * that will not wait, uses the product's ledger, and retries a lost read at once.
  */
-class DemandCacheRule extends Rule {
+final class DemandCacheRule extends Rule {
     /** Counting the waiting query's share four times over saves this baseline up to a tenth of its contacts. */
     private static final float WAITING_WEIGHT = 4;
 
@@ -73,7 +73,7 @@ class DemandCacheRule extends Rule {
         }
     }
 
-    float ageSeconds(int sensor, long nowMillis) {
+    private float ageSeconds(int sensor, long nowMillis) {
         return (float) (nowMillis - reader.readAtMillis(sensor)) * 0.001f;
     }
 }

@@ -4,7 +4,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntPredicate;
 import java.util.function.ToDoubleFunction;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Range;
@@ -33,10 +32,6 @@ final class Reader {
     private final long[] triedAtMillis;
     private final int[] misses;
     private final boolean[] inFlight;
-    private final boolean[] arming;
-    private final BelievedArms arms;
-    private IntPredicate wantsArm = _ -> false;
-    private long longestBackOffMillis = LONGEST_BACK_OFF_MILLIS;
     private final int[] contacts;
     private final int[] freeAtSeconds;
     private final int[] weakGapMillis;
@@ -55,8 +50,6 @@ final class Reader {
         triedAtMillis = readAtMillis.clone();
         misses = new int[sensors];
         inFlight = new boolean[sensors];
-        arming = new boolean[sensors];
-        arms = new BelievedArms(world);
         contacts = new int[sensors];
         freeAtSeconds = new int[sensors * BUDGET];
         weakGapMillis = world.sensors().stream()
@@ -80,14 +73,6 @@ final class Reader {
         return world;
     }
 
-    void stretchBackOff(double factor) {
-        longestBackOffMillis = (long) (factor * LONGEST_BACK_OFF_MILLIS);
-    }
-
-    BelievedArms arms() {
-        return arms;
-    }
-
     int sensors() {
         return values.length;
     }
@@ -105,27 +90,11 @@ final class Reader {
 
     /** Starts a read, unless one is in flight, the budget is spent or the gateway is full. */
     boolean read(int sensor) {
-        return start(sensor, arms.isArmed(sensor) || wantsArm.test(sensor));
-    }
-
-    /** From now on, every read of such a sensor leaves an arm. */
-    void armWhere(IntPredicate wanted) {
-        wantsArm = wanted;
-    }
-
-    private boolean start(int sensor, boolean withArm) {
         long nowMillis = world.nowMillis();
         int nowSecond = (int) ((nowMillis - startMillis) / 1000);
         int gateway = gateways[sensor];
         int oldest = sensor * BUDGET + contacts[sensor] % BUDGET;
         if (inFlight[sensor] || !hasRoom(gateway) || nowSecond < freeAtSeconds[oldest] || isResting(sensor)) {
-            return false;
-        }
-        if ((withArm || arms.sharesBudget(sensor))
-                && nowSecond
-                        < freeAtSeconds[
-                                sensor * BUDGET
-                                        + Math.floorMod(contacts[sensor] - BelievedArms.READS_AN_HOUR, BUDGET)]) {
             return false;
         }
         freeAtSeconds[oldest] = nowSecond + GUARDED_HOUR_SECONDS;
@@ -134,12 +103,7 @@ final class Reader {
         contacts[sensor]++;
         inFlight[sensor] = true;
         triedAtMillis[sensor] = nowMillis;
-        arming[sensor] = withArm;
-        if (withArm) {
-            arms.send(sensor);
-        } else {
-            world.read(sensor);
-        }
+        world.read(sensor);
         return true;
     }
 
@@ -150,7 +114,7 @@ final class Reader {
 
     private boolean isBackingOff(int sensor) {
         int doublings = Math.min(8, misses[sensor] - MISSES_OF_A_SILENT_SENSOR);
-        return doublings >= 0 && sinceTriedMillis(sensor) < Math.min(longestBackOffMillis, PACE_MILLIS << doublings);
+        return doublings >= 0 && sinceTriedMillis(sensor) < Math.min(LONGEST_BACK_OFF_MILLIS, PACE_MILLIS << doublings);
     }
 
     /** Like {@link #readUnlessBackingOff}, but no sooner than 121 s after the last attempt. */
@@ -162,9 +126,6 @@ final class Reader {
 
     void onOutcome(int sensor, double value) {
         inFlight[sensor] = false;
-        if (arming[sensor]) {
-            arms.onReply(sensor, !Double.isNaN(value));
-        }
         if (!Double.isNaN(value)) {
             values[sensor] = value;
             misses[sensor] = 0;
@@ -173,15 +134,6 @@ final class Reader {
         }
         if (misses[sensor] == 0 || isSilent(sensor)) {
             readAtMillis[sensor] = triedAtMillis[sensor];
-        }
-    }
-
-    void onReport(int sensor, double value, boolean wanted) {
-        arms.onReport(sensor, !Double.isNaN(value), wanted);
-        if (!Double.isNaN(value)) {
-            values[sensor] = value;
-            misses[sensor] = 0;
-            readAtMillis[sensor] = world.nowMillis();
         }
     }
 
@@ -196,9 +148,9 @@ final class Reader {
         return newest;
     }
 
-    /** Whether the last reading is from this time or before, and no arm stands in for a newer one. */
+    /** Whether the last reading is from this time or before. */
     boolean isExpired(int sensor, long expiredMillis) {
-        return readAtMillis[sensor] <= expiredMillis && !arms.isArmed(sensor);
+        return readAtMillis[sensor] <= expiredMillis;
     }
 
     boolean isInFlight(int sensor) {

@@ -55,11 +55,6 @@ abstract class Rule {
     /** Called once the reader has taken in an uplink that is its newest reading. */
     void onUplink(int sensor, double value, long takenMillis) {}
 
-    /** Asked when an armed sensor reports. */
-    boolean keepsArmed(int sensor) {
-        return false;
-    }
-
     final long nowMillis() {
         return reader.world().nowMillis();
     }

@@ -52,13 +52,6 @@ final class RulePolicy implements Policy {
     }
 
     @Override
-    public boolean onReport(int sensor, double value) {
-        boolean wanted = rule.keepsArmed(sensor);
-        reader.onReport(sensor, value, wanted);
-        return wanted;
-    }
-
-    @Override
     public void onUplink(int sensor, double value, long takenMillis) {
         if (reader.onUplink(sensor, value, takenMillis)) {
             rule.onUplink(sensor, value, takenMillis);

@@ -7,8 +7,7 @@ import java.util.Map;
 import org.harbinger.lab.evidence.LoggedContact;
 
 /**
- * Holds each sensor's probes to the bucket behind the hourly limit: three at once, then one an interval. Probes and
- * reports together have the same rate, and the three more that an armed sensor may save.
+ * Holds each sensor's probes to the bucket behind the hourly limit: three at once, then one an interval.
  *
  * <p>The hourly count alone is a blunt check under faults. An outage costs a sensor more reads than a forgotten ledger
  * gives it, so the hour stays under 30. The bucket shows the extra read as it is made.
@@ -18,23 +17,14 @@ final class BucketCheck {
     private static final long INTERVAL_MILLIS = 129_000;
 
     private static final int PROBES_AT_ONCE = 3;
-    private static final int CONTACTS_AT_ONCE = 6;
     private static final int MOST_EXAMPLES = 2;
 
-    private final Map<Integer, Long> probes = new HashMap<>();
-    private final Map<Integer, Long> contacts = new HashMap<>();
+    private final Map<Integer, Long> fullAtMillis = new HashMap<>();
     private final List<String> overdrafts = new ArrayList<>();
 
     /** Takes each sensor's contacts in order of time. */
     void check(LoggedContact contact) {
-        if (!contact.isReport()) {
-            charge(probes, PROBES_AT_ONCE, contact);
-        }
-        charge(contacts, CONTACTS_AT_ONCE, contact);
-    }
-
-    private void charge(Map<Integer, Long> fullAtMillis, int atOnce, LoggedContact contact) {
-        long mostDebtMillis = (atOnce - 1) * INTERVAL_MILLIS;
+        long mostDebtMillis = (PROBES_AT_ONCE - 1) * INTERVAL_MILLIS;
         long nowMillis = contact.timeMillis();
         long debtMillis = Math.max(0, fullAtMillis.getOrDefault(contact.sensor(), nowMillis) - nowMillis);
         fullAtMillis.put(contact.sensor(), nowMillis + debtMillis + INTERVAL_MILLIS);

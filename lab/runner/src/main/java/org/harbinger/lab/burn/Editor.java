@@ -47,7 +47,6 @@ final class Editor {
         boolean registered = true;
         boolean writing;
         int moves;
-        boolean probedSinceSaved;
         CompletableFuture<?> work = CompletableFuture.allOf();
 
         Subject(World world, int number) {
@@ -132,25 +131,17 @@ final class Editor {
         return fields;
     }
 
-    /**
-     * A read that was charged before a pause may follow it. An armed sensor keeps to its old terms until it is told
-     * otherwise, so its reports count only from the next probe that it hears.
-     */
+    /** A read that was charged before a pause may follow it. */
     void check(LoggedContact contact) {
         Subject subject = subjects.get(contact.sensor());
         if (subject == null || subject.writing) {
-            return;
-        }
-        subject.probedSinceSaved |= contact.sort() == LoggedContact.Sort.PROBE;
-        if (contact.isReport() && !subject.probedSinceSaved) {
             return;
         }
         Deque<Long> recent = subject.contactsSinceSaved;
         recent.add(contact.timeMillis());
         recent.removeIf(millis -> millis <= contact.timeMillis() - RecentContacts.HOUR_MILLIS);
         Sensor saved = subject.fields;
-        boolean leftAlone = (!subject.registered || saved.paused() || saved.outOfService())
-                && !world.city().reports(subject.number);
+        boolean leftAlone = !subject.registered || saved.paused() || saved.outOfService();
         if (recent.size() > (leftAlone ? 1 : saved.readsPerHour()) && overdrafts.size() < MOST_EXAMPLES) {
             overdrafts.add("budget: contacts at " + recent + " followed the "
                     + (subject.registered ? "saving of " : "removal of ") + saved);
@@ -222,7 +213,6 @@ final class Editor {
         return Retry.untilDone(cluster, call).thenRun(() -> {
             subject.writing = false;
             subject.contactsSinceSaved.clear();
-            subject.probedSinceSaved = false;
             writes.add(write.acknowledgedAt(cluster.clock().wallMillis()));
             replay.judge().write(writes.getLast());
         });

@@ -67,7 +67,7 @@ public final class Checker {
         pushes.add(sensor, value, takenMillis, sentMillis, acknowledgedMillis);
     }
 
-    /** A push that waits behind an arm or a read has been looked up. */
+    /** A push that waits behind a read has been looked up. */
     public void waiting(int sensor, double pushedValue, double heldValue) {
         pushes.checkWaiting(sensor, pushedValue, heldValue);
     }

@@ -47,9 +47,6 @@ final class Freshness {
         if (contact == null) {
             return "is not in the contact log";
         }
-        if (contact.isReport()) {
-            return "rests on a report, whose age nothing bounds";
-        }
         if (!ReadingBook.agrees(contact, shown) || !range.contains(contact.value())) {
             return "read " + contact.value() + " and shows " + shown + ", for " + range;
         }

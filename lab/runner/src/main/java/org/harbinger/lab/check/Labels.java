@@ -207,17 +207,13 @@ final class Labels {
                 && !roster.mayBeOutOfService(sensor, fromMillis, toMillis);
     }
 
-    /** A report is dated when a leader hears of it, which may be at any later time. */
     private boolean isMisdated(@Nullable LoggedContact word) {
-        return word != null
-                && isTimeUnknown(
-                        word.timeMillis() - CHARGE_MILLIS, word.isReport() ? Long.MAX_VALUE : word.timeMillis());
+        return word != null && isTimeUnknown(word.timeMillis() - CHARGE_MILLIS, word.timeMillis());
     }
 
-    /** A fault may delay a probe or cloud the time, and a report may be a repeat. Each makes evidence count as older. */
+    /** A fault may delay a probe or cloud the time. Either makes evidence count as older. */
     private boolean isAgedTooMuch(ReceivedPage page, long ageMillis, LoggedContact reading) {
-        return !reading.isReport()
-                && ageMillis > page.receivedMillis() - reading.timeMillis() + CHARGE_MILLIS + SLACK_MILLIS
+        return ageMillis > page.receivedMillis() - reading.timeMillis() + CHARGE_MILLIS + SLACK_MILLIS
                 && !faults.overlaps(reading.timeMillis() - CHARGE_MILLIS, reading.timeMillis())
                 && !faults.overlaps(page.askedMillis(), page.receivedMillis());
     }

@@ -5,8 +5,6 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.HashMap;
-import java.util.Map;
 import org.harbinger.api.Rows;
 import org.harbinger.lab.evidence.LoggedContact;
 import org.harbinger.lab.evidence.ReceivedPage;
@@ -15,24 +13,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * For one client, a sensor's number never falls from one answer to any that was asked for after it arrived. Each
- * number and value shown is in the contact log or is an uplink's, and in that log a higher number is a later contact. A repeat keeps its report's number, and an
- * arm may report on after a later probe that the sensor never heard, or that came through another gateway.
+ * number and value shown is in the contact log or is an uplink's, and in that log a higher number is a later contact.
  */
 final class Monotonic {
     /** One client's marks. A request may overlap the answer that set the highest, so the one before is kept too. */
     private record Marks(Int2LongMap highest, Int2LongMap previous) {}
 
-    private record Former(int sensor, int gateway) {}
-
     private final Findings findings = new Findings();
     private final Sensors sensors;
     private final ReadingBook readings;
     private final Int2ObjectOpenHashMap<Marks> clients = new Int2ObjectOpenHashMap<>();
-    private final Order probes;
-    /** The reports, and the probes that their sensors heard. */
-    private final Order heard;
-    /** For each sensor that has been heard through several gateways, its last contact through each that it has left. */
-    private final Map<Former, LoggedContact> formers = new HashMap<>();
+    private final @Nullable LoggedContact[] lastProbes;
 
     // There are millions of marks and few distinct numbers, so a mark is a number's index here, and a time.
     private final LongArrayList seqs = LongArrayList.of(0);
@@ -43,54 +34,19 @@ final class Monotonic {
         this.sensors = sensors;
         this.readings = readings;
         this.originMillis = originMillis;
-        probes = new Order();
-        heard = new Order();
+        lastProbes = new LoggedContact[sensors.count()];
     }
 
     void check(LoggedContact contact) {
-        boolean inOrder = contact.isReport() || probes.add(contact);
-        if (!inOrder || contact.sort() == LoggedContact.Sort.UNHEARD_PROBE) {
-            return;
+        LoggedContact last = lastProbes[contact.sensor()];
+        long laterByMillis = last == null ? 0 : contact.timeMillis() - last.timeMillis();
+        if (laterByMillis >= 0) {
+            lastProbes[contact.sensor()] = contact;
         }
-        LoggedContact last = heard.lasts[contact.sensor()];
-        if (last != null && last.gateway() != contact.gateway()) {
-            Former way = new Former(contact.sensor(), contact.gateway());
-            LoggedContact lastThatWay = formers.get(way);
-            if (contact.isReport() && contact.seq() < last.seq() && lastThatWay != null) {
-                requireOrder(lastThatWay, contact);
-                formers.put(way, contact);
-                return;
-            }
-            formers.put(new Former(last.sensor(), last.gateway()), last);
-        }
-        heard.add(contact);
-    }
-
-    /** Returns whether the contact's number fits its time. */
-    private boolean requireOrder(LoggedContact last, LoggedContact contact) {
-        long laterByMillis = contact.timeMillis() - last.timeMillis();
-        boolean inOrder = contact.seq() == last.seq()
-                ? contact.isReport() && last.isReport()
-                : Long.signum(contact.seq() - last.seq()) * laterByMillis >= 0;
-        if (!inOrder) {
-            findings.violation(() -> sensors.id(contact.sensor())
-                    + (contact.isReport() ? " sent report #" : " got probe #") + contact.seq() + " at "
+        if (last != null
+                && (contact.seq() == last.seq() || Long.signum(contact.seq() - last.seq()) * laterByMillis < 0)) {
+            findings.violation(() -> sensors.id(contact.sensor()) + " got probe #" + contact.seq() + " at "
                     + contact.timeMillis() + ", " + laterByMillis + " ms after #" + last.seq());
-        }
-        return inOrder;
-    }
-
-    /** Each sensor's latest contact of some sorts. */
-    private final class Order {
-        private final @Nullable LoggedContact[] lasts = new LoggedContact[sensors.count()];
-
-        /** Returns whether the contact's number fits its time. */
-        boolean add(LoggedContact contact) {
-            LoggedContact last = lasts[contact.sensor()];
-            if (last == null || contact.timeMillis() >= last.timeMillis()) {
-                lasts[contact.sensor()] = contact;
-            }
-            return last == null || requireOrder(last, contact);
         }
     }
 
@@ -109,9 +65,9 @@ final class Monotonic {
         }
     }
 
-    /** When the contact with some number was first made; 0 if there was none, as for an uplink. */
+    /** When the contact with some number was made; 0 if there was none, as for an uplink. */
     long contactMillis(int sensor, long seq) {
-        LoggedContact contact = readings.findFirst(sensor, seq);
+        LoggedContact contact = readings.find(sensor, seq);
         return contact == null ? 0 : contact.timeMillis();
     }
 

@@ -43,15 +43,6 @@ final class ReadingBook {
         return null;
     }
 
-    /** As {@link #find}, but a report itself rather than its last repeat. */
-    @Nullable
-    LoggedContact findFirst(int sensor, long seq) {
-        return Arrays.stream(readings[sensor])
-                .filter(known -> known.seq() == seq)
-                .findFirst()
-                .orElse(null);
-    }
-
     void noteRestore() {
         restored = true;
     }

@@ -12,7 +12,7 @@ import org.harbinger.lab.evidence.Roster;
 
 /**
  * An acknowledged push is not lost, and nothing older replaces it: no later answer rests on older evidence, shows another value for its
- * time, or verifies an earlier value that differs. One that waits behind an arm must have its exact value in the model. A move may drop it, and a restore or a forced recovery may go back before it.
+ * time, or verifies an earlier value that differs. One that waits behind a read must have its exact value in the model. A move may drop it, and a restore or a forced recovery may go back before it.
  */
 final class SavedPushes {
     /** Servers' clocks may differ by 5 s, and an age is in whole seconds. */

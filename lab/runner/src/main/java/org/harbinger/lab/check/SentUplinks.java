@@ -44,14 +44,7 @@ public final class SentUplinks {
             if (uplink != null
                     && uplink.value() != ContactOutcome.GARBLED_VALUE
                     && (Double.isNaN(value) || (float) uplink.value() == (float) value)) {
-                return new LoggedContact(
-                        timeline.unixMillis(takenMillis),
-                        -1,
-                        sensor,
-                        0,
-                        uplink.value(),
-                        true,
-                        LoggedContact.Sort.UPLINK);
+                return new LoggedContact(timeline.unixMillis(takenMillis), -1, sensor, 0, uplink.value(), true);
             }
             takenMillis -= uplinks.everyMillis();
         }

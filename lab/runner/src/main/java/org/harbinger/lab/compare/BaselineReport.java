@@ -37,9 +37,6 @@ public final class BaselineReport {
                 .put(
                         "total",
                         totals.stream().mapToLong(ContactBook.Totals::total).sum())
-                .put(
-                        "reports",
-                        totals.stream().mapToLong(ContactBook.Totals::reports).sum())
                 .put("per_sensor_hour", standing.contacts())
                 .put(
                         "most_in_any_hour",

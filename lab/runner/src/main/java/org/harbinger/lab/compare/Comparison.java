@@ -38,7 +38,6 @@ public final class Comparison {
                     kind,
                     new TuningCurve(List.of(Point.of(
                             0,
-                            0,
                             contacts,
                             report.score().errorsOf(kind),
                             Gates.quality(kind, report.score(), poll.result().score())))));

@@ -8,13 +8,11 @@ import org.harbinger.lab.score.Limit;
  * The cost and quality of one run of one policy on one kind.
  *
  * @param setting of the policy's knob
- * @param level of demand from which it arms sensors, if it does
  * @param contacts for each sensor-hour
  * @param strain the largest of the errors as a multiple of what the {@code quality} gate allows
  */
 public record Point(
         double setting,
-        double level,
         double contacts,
         double missed,
         double falseClaims,
@@ -23,10 +21,9 @@ public record Point(
         boolean passes) {
 
     /** A run too short to judge can still be tuned; the gates of the report then say that it has not passed. */
-    static Point of(double setting, double level, double contacts, ErrorSums errors, List<Limit> limits) {
+    static Point of(double setting, double contacts, ErrorSums errors, List<Limit> limits) {
         return new Point(
                 setting,
-                level,
                 contacts,
                 errors.missedShare(),
                 errors.falseShare(),

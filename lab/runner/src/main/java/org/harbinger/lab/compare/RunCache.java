@@ -35,18 +35,18 @@ final class RunCache {
     }
 
     /** One baseline's run on one kind, for each setting. */
-    DoubleFunction<Result> runs(Baseline baseline, String kind, double level, Result poll) {
+    DoubleFunction<Result> runs(Baseline baseline, String kind, Result poll) {
         if (baseline == Baseline.POLL) {
             return _ -> poll;
         }
-        DoubleFunction<Result> afresh = setting -> baselines.run(baseline, kind, setting, level);
+        DoubleFunction<Result> afresh = setting -> baselines.run(baseline, kind, setting);
         if (folder == null || baseline.usesModels()) {
             return afresh;
         }
         Path entries = folder.resolve(baseline.label() + "-" + fingerprint(baseline, kind, poll));
         return setting -> {
             try {
-                Path file = entries.resolve(level + "-" + setting + ".json");
+                Path file = entries.resolve(setting + ".json");
                 return Files.exists(file)
                         ? JSON.readValue(file.toFile(), Result.class)
                         : keep(file, afresh.apply(setting));

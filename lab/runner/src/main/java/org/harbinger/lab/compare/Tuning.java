@@ -17,7 +17,6 @@ import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.DoubleFunction;
 import java.util.stream.IntStream;
-import org.harbinger.field.scenario.Scenario;
 import org.harbinger.field.world.City;
 import org.harbinger.lab.baseline.Baseline;
 import org.harbinger.lab.baseline.Baselines;
@@ -36,7 +35,6 @@ public final class Tuning {
     /** The hourly rule lets an hour fail by a tenth. */
     private static final double HOUR_SLACK = 1.1;
 
-    private final Scenario scenario;
     private final RunCache cache;
     private final Executor executor;
     private final Consumer<String> progress;
@@ -52,7 +50,6 @@ public final class Tuning {
 
     /** Starts the runs of {@code poll}, which every other is judged by. {@code progress} gets a line for each run. */
     public Tuning(Baselines baselines, @Nullable Path cacheFolder, Executor executor, Consumer<String> progress) {
-        this.scenario = baselines.harness().scenario();
         this.cache = new RunCache(baselines, cacheFolder);
         this.executor = executor;
         this.progress = progress;
@@ -88,13 +85,10 @@ public final class Tuning {
     public Map<Baseline, Tuned> tune(Collection<Baseline> wanted) {
         Map<Baseline, List<CompletableFuture<Tuned>>> started = new EnumMap<>(Baseline.class);
         for (Baseline baseline : Baseline.values()) {
-            if (baseline == Baseline.POLL || (wanted.contains(baseline) && baseline.appliesTo(scenario))) {
+            if (baseline == Baseline.POLL || wanted.contains(baseline)) {
                 List<CompletableFuture<Tuned>> kinds = new ArrayList<>();
-                polls.forEach((kind, poll) -> kinds.add(baseline.levels().stream()
-                        .map(level ->
-                                poll.thenApplyAsync(reference -> tune(baseline, kind, level, reference), executor))
-                        .reduce((one, other) -> one.thenCombine(other, (first, second) -> cheaper(kind, first, second)))
-                        .orElseThrow()));
+                polls.forEach((kind, poll) ->
+                        kinds.add(poll.thenApplyAsync(reference -> tune(baseline, kind, reference), executor)));
                 started.put(baseline, kinds);
             }
         }
@@ -105,14 +99,13 @@ public final class Tuning {
         return tuned;
     }
 
-    private Tuned tune(Baseline baseline, String kind, double level, Result poll) {
+    private Tuned tune(Baseline baseline, String kind, Result poll) {
         Map<Point, Result> results = new HashMap<>();
-        DoubleFunction<Result> runs = cache.runs(baseline, kind, level, poll);
+        DoubleFunction<Result> runs = cache.runs(baseline, kind, poll);
         TuningCurve curve = Tuner.tune(baseline.knob(), setting -> {
             Result result = runs.apply(setting);
             Point point = Point.of(
                     setting,
-                    level,
                     result.perSensorHour(),
                     result.score().errorsOf(kind),
                     limits(baseline, kind, result.score(), poll.score()));
@@ -120,7 +113,7 @@ public final class Tuning {
             progress.accept(String.format(
                     Locale.ROOT,
                     "%s on %s at %s %.4g: %.2f contacts a sensor-hour, error %.3f of the allowance",
-                    baseline.label() + (level > 0 ? " from " + level : ""),
+                    baseline.label(),
                     kind,
                     baseline.knob().name(),
                     setting,
@@ -142,12 +135,6 @@ public final class Tuning {
             limits.add(Gates.unchecked(kind, score.unchecked()));
         }
         return limits;
-    }
-
-    private static Tuned cheaper(String kind, Tuned first, Tuned second) {
-        Point firsts = Objects.requireNonNull(first.curves().get(kind)).best();
-        Point seconds = Objects.requireNonNull(second.curves().get(kind)).best();
-        return new TuningCurve(List.of(firsts, seconds)).best().equals(firsts) ? first : second;
     }
 
     private static Tuned pool(Tuned first, Tuned second) {

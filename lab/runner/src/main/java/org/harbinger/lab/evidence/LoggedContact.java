@@ -3,44 +3,20 @@ package org.harbinger.lab.evidence;
 import org.harbinger.field.gateway.Transmission;
 
 /**
- * One transmission to or from a sensor.
+ * One probe of a sensor. It may also stand for a reading that a sensor sent by itself, which has no gateway and no number.
  *
  * @param sensor its index in the {@link Roster}
- * @param value what the reply or report carried, or NaN if none came
+ * @param value what the reply carried, or NaN if none came
  * @param answered whether that was a true reading
  */
-public record LoggedContact(
-        long timeMillis, int gateway, int sensor, long seq, double value, boolean answered, Sort sort) {
-    public enum Sort {
-        PROBE,
-        /** A probe that the sensor never heard, so that its earlier arm goes on. */
-        UNHEARD_PROBE,
-        /** An armed sensor's report, or a repeat of one. */
-        REPORT,
-        /** A reading that its sensor sent by itself. It is in no contact log, and has no number. */
-        UPLINK
-    }
-
-    /** A probe. */
-    public LoggedContact(long timeMillis, int gateway, int sensor, long seq, double value, boolean answered) {
-        this(timeMillis, gateway, sensor, seq, value, answered, Sort.PROBE);
-    }
-
+public record LoggedContact(long timeMillis, int gateway, int sensor, long seq, double value, boolean answered) {
     public static LoggedContact of(Transmission row) {
-        Sort sort = row.outcome().isReport()
-                ? Sort.REPORT
-                : row.outcome().reachedSensor() ? Sort.PROBE : Sort.UNHEARD_PROBE;
         return new LoggedContact(
                 row.unixMillis(),
                 row.gateway(),
                 row.sensor(),
                 row.seq(),
                 row.value(),
-                row.outcome().isAnswered(),
-                sort);
-    }
-
-    public boolean isReport() {
-        return sort == Sort.REPORT;
+                row.outcome().isAnswered());
     }
 }

@@ -10,11 +10,6 @@ public interface Policy {
     /** A read has ended. {@code value} is NaN if the sensor stayed silent or sent a fault code. */
     void onOutcome(int sensor, double value);
 
-    /** An armed sensor has reported. Returns whether its arm is still wanted. */
-    default boolean onReport(int sensor, double value) {
-        return false;
-    }
-
     /** A reading that a sensor took and sent by itself has come. */
     default void onUplink(int sensor, double value, long takenMillis) {}
 

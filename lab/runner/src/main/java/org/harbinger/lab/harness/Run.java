@@ -3,12 +3,10 @@ package org.harbinger.lab.harness;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Gateway;
@@ -22,8 +20,6 @@ import org.harbinger.field.gateway.Transmission;
 import org.harbinger.field.scenario.Event;
 import org.harbinger.field.scenario.Scenario;
 import org.harbinger.field.world.City;
-import org.harbinger.field.world.ContactOutcome.Outcome;
-import org.harbinger.field.world.Device;
 import org.harbinger.field.world.PolledHistory;
 import org.harbinger.field.world.Timeline;
 import org.harbinger.field.world.Uplinks;
@@ -41,13 +37,10 @@ import org.harbinger.lab.score.FieldTruth;
 import org.harbinger.lab.score.Scorer;
 import org.harbinger.lab.traffic.PlannedQuery;
 import org.harbinger.lab.traffic.Traffic;
-import org.harbinger.protocol.wire.Arm;
 import org.jspecify.annotations.Nullable;
 
 /** One run of one kind: the virtual clock, the radio and the books behind a policy's {@link Surroundings}. */
 final class Run implements Surroundings {
-    /** Leaves room for the numbers of an arm's reports. */
-    private static final int NUMBERS_A_PROBE = 64;
 
     private static final long UPLINK_TICK_MILLIS = 1_000;
 
@@ -77,23 +70,9 @@ final class Run implements Surroundings {
     private final Scorer scorer;
     private final PriorityQueue<Task> tasks = new PriorityQueue<>();
 
-    private final Map<Integer, Device> devices = new HashMap<>();
-    private final long[] heardSeqs;
-    private final Device.Timers timers = new Device.Timers() {
-        @Override
-        public long nowMillis() {
-            return timeline.scenarioMillis(nowMillis);
-        }
-
-        @Override
-        public void after(long delayMillis, Runnable task) {
-            Run.this.after(delayMillis, task);
-        }
-    };
     /** An answer is built and scored in one step, so one buffer serves all. */
     private Rows rows = new Rows(0);
 
-    private long lastSeq;
     private @Nullable Policy policy;
     private long nowMillis;
     private long scheduled;
@@ -114,7 +93,6 @@ final class Run implements Surroundings {
                 .toArray();
         sensors = Arrays.stream(inCity).mapToObj(this::registration).toList();
         ids = sensors.stream().map(s -> s.id().getBytes(StandardCharsets.UTF_8)).toArray(byte[][]::new);
-        heardSeqs = new long[inCity.length];
 
         recent = new RecentContacts(city.sensors());
         contacts = new ContactBook(field, timeline);
@@ -135,16 +113,15 @@ final class Run implements Surroundings {
     private Sensor registration(int sensor) {
         City city = field.city();
         return new Sensor(
-                        city.id(sensor),
-                        kind.name(),
-                        city.gatewayId(city.gateway(sensor)),
-                        city.lat(sensor),
-                        city.lon(sensor),
-                        "",
-                        field.truth().capacity(sensor),
-                        city.readsPerHour(sensor),
-                        false)
-                .withReports(city.reports(sensor));
+                city.id(sensor),
+                kind.name(),
+                city.gatewayId(city.gateway(sensor)),
+                city.lat(sensor),
+                city.lon(sensor),
+                "",
+                field.truth().capacity(sensor),
+                city.readsPerHour(sensor),
+                false);
     }
 
     Result play(Policy.Factory factory) {
@@ -206,47 +183,13 @@ final class Run implements Surroundings {
 
     @Override
     public void read(int sensor) {
-        probe(sensor);
-    }
-
-    @Override
-    public void arm(int sensor, Arm arm) {
-        var fate = probe(sensor);
-        Device device = devices.computeIfAbsent(sensor, _ -> new Device(field, timers, inCity[sensor]));
-        device.take(arm, lastSeq, fate, (_, seq, report, _, answer) -> {
-            count(sensor, report);
-            if (report.outcome() != Outcome.REPORT_LOST) {
-                after(
-                        report.delayMillis(),
-                        () -> answer.accept(!isNews(sensor, seq)
-                                || Objects.requireNonNull(policy).onReport(sensor, valueOf(report))));
-            }
-        });
-        after(fate.delayMillis(), device::watch);
-    }
-
-    private org.harbinger.field.world.ContactOutcome probe(int sensor) {
-        var fate = field.radio().contact(inCity[sensor], timeline.scenarioMillis(nowMillis));
-        count(sensor, fate);
-
-        lastSeq += NUMBERS_A_PROBE;
-        heardSeqs[sensor] = fate.outcome().reachedSensor() ? lastSeq : heardSeqs[sensor];
-        after(fate.delayMillis(), () -> Objects.requireNonNull(policy).onOutcome(sensor, valueOf(fate)));
-        return fate;
-    }
-
-    private void count(int sensor, org.harbinger.field.world.ContactOutcome fate) {
         int number = inCity[sensor];
+        var fate = field.radio().contact(number, timeline.scenarioMillis(nowMillis));
         LoggedContact contact = LoggedContact.of(
                 new Transmission(nowMillis, field.city().gateway(number), number, fate.outcome(), 0, fate.value()));
         mostInAnyHour = Math.max(mostInAnyHour, recent.add(contact));
         contacts.add(contact);
-    }
-
-    private boolean isNews(int sensor, long seq) {
-        boolean news = seq > heardSeqs[sensor];
-        heardSeqs[sensor] = Math.max(seq, heardSeqs[sensor]);
-        return news;
+        after(fate.delayMillis(), () -> Objects.requireNonNull(policy).onOutcome(sensor, valueOf(fate)));
     }
 
     private double valueOf(org.harbinger.field.world.ContactOutcome fate) {
@@ -267,25 +210,6 @@ final class Run implements Surroundings {
     @Override
     public Kind kind() {
         return kind;
-    }
-
-    @Override
-    public List<Double> askedEdges() {
-        Map<Double, Double> shares = new TreeMap<>();
-        for (Scenario.QuerySpec line : field.scenario().traffic().queries()) {
-            if (line.kind().equals(kind.name())) {
-                line.min()
-                        .forEach(min ->
-                                shares.merge(min, line.share() / line.min().size(), Double::sum));
-                line.max()
-                        .forEach(max -> shares.merge(
-                                Math.nextUp(max), line.share() / line.max().size(), Double::sum));
-            }
-        }
-        return shares.entrySet().stream()
-                .sorted(Map.Entry.<Double, Double>comparingByValue().reversed())
-                .map(Map.Entry::getKey)
-                .toList();
     }
 
     @Override

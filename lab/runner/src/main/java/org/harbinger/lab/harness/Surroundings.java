@@ -6,14 +6,10 @@ import org.harbinger.api.Kind;
 import org.harbinger.api.Sensor;
 import org.harbinger.field.world.PolledHistory;
 import org.harbinger.field.world.Timeline;
-import org.harbinger.protocol.wire.Arm;
 
 /** All that a {@link Policy} can see and do. A sensor is named by its index in {@link #sensors}. */
 public interface Surroundings {
     Kind kind();
-
-    /** The values at which the scenario's queries of this kind begin or cease to match, the most asked first. */
-    List<Double> askedEdges();
 
     List<Sensor> sensors();
 
@@ -47,9 +43,6 @@ public interface Surroundings {
      * harness only counts.
      */
     void read(int sensor);
-
-    /** Like {@link #read}, and leaves an arm with a sensor that can report. */
-    void arm(int sensor, Arm arm);
 
     /** The sensor's true value now, or NaN. Only the all-knowing lower bound may look. */
     double truth(int sensor);

@@ -113,7 +113,7 @@ final class UplinkSender {
         lookForWaiting(saved);
     }
 
-    /** A push may wait behind an arm until another replaces it, so answers alone would never show its value. */
+    /** A push may wait behind a read until another replaces it, so answers alone would never show its value. */
     private void lookForWaiting(List<Uplink> saved) {
         Map<String, List<Uplink>> byId = saved.stream()
                 .collect(Collectors.groupingBy(

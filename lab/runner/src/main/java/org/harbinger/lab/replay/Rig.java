@@ -48,12 +48,7 @@ public final class Rig {
             int serverCount) {
         this.simulation = simulation;
         this.storage = storage;
-        this.field = new SensorField(
-                world,
-                timeline,
-                simulation::nowMillis,
-                this::transmit,
-                simulation.observer().loops().getFirst());
+        this.field = new SensorField(world, timeline, simulation::nowMillis, this::transmit);
         field.onOffer(judge::offered);
         for (int number = 0; number < world.city().gateways(); number++) {
             var machine = simulation.addMachine(world.city().gatewayId(number), Role.GATEWAY, 1);

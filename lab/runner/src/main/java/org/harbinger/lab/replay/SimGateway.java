@@ -70,7 +70,7 @@ final class SimGateway implements Station {
     }
 
     void transmit(Transmission transmission) {
-        if (pauseAtNextTransmission && !transmission.outcome().isReport()) {
+        if (pauseAtNextTransmission) {
             machine.pause();
             held.add(transmission);
         } else {

@@ -19,12 +19,10 @@ public final class ContactBook {
      * The cost of a run.
      *
      * @param peakGatewayLoad the most that one gateway was offered in any five seconds, as a share of its capacity
-     * @param reports the part of the total that armed sensors sent, repeats included
      * @param rereadWithin5s probes that came within five seconds of an answered one with the same sensor
      */
     public record Totals(
             long total,
-            long reports,
             double perSensorHour,
             int mostInAnyHour,
             int peakGatewayPerS,
@@ -44,7 +42,6 @@ public final class ContactBook {
     private final GatewayLoad sent;
 
     private long rereads;
-    private long reports;
 
     public ContactBook(World world, Timeline timeline) {
         this.world = world;
@@ -65,13 +62,9 @@ public final class ContactBook {
             byMinute[(int) (millis / MINUTE_MILLIS)]++;
             byGatewaySecond[contact.gateway()][(int) (millis / 1000)]++;
             sent.add(contact.gateway(), millis);
-            reports += contact.isReport() ? 1 : 0;
-            rereads +=
-                    !contact.isReport() && contact.timeMillis() - lastAnsweredMillis[contact.sensor()] < REREAD_MILLIS
-                            ? 1
-                            : 0;
+            rereads += contact.timeMillis() - lastAnsweredMillis[contact.sensor()] < REREAD_MILLIS ? 1 : 0;
         }
-        if (contact.answered() && !contact.isReport()) {
+        if (contact.answered()) {
             lastAnsweredMillis[contact.sensor()] = contact.timeMillis();
         }
     }
@@ -99,7 +92,6 @@ public final class ContactBook {
 
         return new Totals(
                 total,
-                reports,
                 total / (city.initialSensors() * hours),
                 mostInAnyHour,
                 Arrays.stream(byGatewaySecond)

@@ -27,7 +27,7 @@ class BaselinesTest {
             start: "Tue 10:00"
             history: 2d
             duration: 90m
-            city: {sensors: 1000, gateways: 2, width_km: 3, centres: 1, mix: {parking-bay: 1}, reporting: {parking-bay: 1}}
+            city: {sensors: 1000, gateways: 2, width_km: 3, centres: 1, mix: {parking-bay: 1}}
             radio: {median_ms: 120, p99_ms: 900, loss: 0.03, dead_sensors: 0.005, gateway_reads_per_s: 50}
             traffic:
               queries_per_s: 1
@@ -71,13 +71,8 @@ class BaselinesTest {
 
     @Test
     void tunedBaselinesPassTheGateAndEachIdeaSavesContacts() {
-        List<Baseline> byCost = List.of(
-                Baseline.ORACLE,
-                Baseline.REPORT_ALL,
-                Baseline.DEMAND_CACHE,
-                Baseline.CACHE,
-                Baseline.POLL_TUNED,
-                Baseline.POLL);
+        List<Baseline> byCost =
+                List.of(Baseline.ORACLE, Baseline.DEMAND_CACHE, Baseline.CACHE, Baseline.POLL_TUNED, Baseline.POLL);
         Map<Baseline, Tuning.Tuned> tuned = new Tuning(BASELINES, null, Runnable::run, _ -> {}).tune(byCost);
         List<Result> results =
                 byCost.stream().map(baseline -> tuned.get(baseline).result()).toList();

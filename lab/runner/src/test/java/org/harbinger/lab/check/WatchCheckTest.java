@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A rejected row shows no reading, so only its time can tell whether a watch has passed on a report, which may be repeated. */
+/** A rejected row shows no reading, so only its time can tell whether a watch has passed on a reading. */
 @Tag("fast")
 class WatchCheckTest {
     private static final Query WATCHED = Street.first(1, Mode.RELIABLE);
@@ -44,36 +44,25 @@ class WatchCheckTest {
     }
 
     @Test
-    void acceptsARowThatIsSentBetweenAReportAndItsRepeat() {
-        reportArrives(12_000);
+    void acceptsARowThatIsSentAfterTheReading() {
+        readingArrives(12_000);
         watchSendsTheRow(12_300);
-        reportArrives(14_000);
 
-        assertThat(findingsOnceTheReportIsDue()).isEmpty();
+        assertThat(findingsOnceTheReadingIsDue()).isEmpty();
     }
 
     @Test
-    void catchesAWatchThatIgnoresAReportAndItsRepeat() {
+    void catchesAWatchThatIgnoresAReading() {
         watchSendsTheRow(11_999);
-        reportArrives(12_000);
-        reportArrives(14_000);
+        readingArrives(12_000);
 
-        assertThat(findingsOnceTheReportIsDue()).singleElement().asString().contains("d0 is still at #0");
-    }
-
-    @Test
-    void catchesAWatchThatIgnoresTheRepeatOfALostReport() {
-        checker.contact(new LoggedContact(12_000, 0, 0, SEQ, Double.NaN, false, LoggedContact.Sort.REPORT));
-        watchSendsTheRow(12_300);
-        reportArrives(14_000);
-
-        assertThat(findingsOnceTheReportIsDue()).singleElement().asString().contains("d0 is still at #0");
+        assertThat(findingsOnceTheReadingIsDue()).singleElement().asString().contains("d0 is still at #0");
     }
 
     @ParameterizedTest
     @CsvSource({"-1, 0", "0, 1", "1, 1"})
     void ordersAWatchAndASearchOfOneMillisecondExactly(long openedAfterNanos, int findings) {
-        reportArrives(12_000);
+        readingArrives(12_000);
         var search = exchange(ANY_VALUE, 15_000, showing(0, SEQ, TOO_FEW));
         checker.exchange(search);
         ReceivedPage page = search.pages().getFirst();
@@ -91,8 +80,8 @@ class WatchCheckTest {
                 .hasSize(findings);
     }
 
-    private void reportArrives(long timeMillis) {
-        checker.contact(new LoggedContact(timeMillis, 0, 0, SEQ, TOO_FEW, true, LoggedContact.Sort.REPORT));
+    private void readingArrives(long timeMillis) {
+        checker.contact(new LoggedContact(timeMillis, 0, 0, SEQ, TOO_FEW, true));
     }
 
     private void watchSendsTheRow(long timeMillis) {
@@ -103,7 +92,7 @@ class WatchCheckTest {
         checker.watched(new WatchRecord(0, WATCHED, 10_900, 0, event, timeMillis));
     }
 
-    private List<String> findingsOnceTheReportIsDue() {
+    private List<String> findingsOnceTheReadingIsDue() {
         checker.exchange(exchange(ANY_VALUE, 15_000, showing(0, SEQ, TOO_FEW)));
         watchSends(17_500, new WatchEvent.Status(rejection.counts(), List.of(), 17_500));
         return checker.promises().completeness().examples();

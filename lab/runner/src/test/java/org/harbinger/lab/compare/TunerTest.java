@@ -14,7 +14,7 @@ class TunerTest {
     private static final Knob PRICE = new Knob("price", 1e-7, 0.01, 1e4);
 
     private static Point point(double setting, double strain) {
-        return new Point(setting, 0, 1 / Math.sqrt(setting), 0, 0, 0, strain, strain <= 1);
+        return new Point(setting, 1 / Math.sqrt(setting), 0, 0, 0, strain, strain <= 1);
     }
 
     @Property(tries = 300, seed = "1")
