@@ -22,4 +22,7 @@ of the heap and of the descriptors, and the listener gets only 16 connections ah
 **Strangers on many hosts.** With one stranger in each place, no host had two, so every newcomer was closed. A host that has shown a certificate, on a connection that either side dialled, now takes the place of the oldest that has not. The latest 16,384 such hosts are kept in memory.
 `StrangersTest` has this. It was not run with real sockets, and its cost is that memory.
 
-A host that has never shown one is still kept out. Before its handshake it looks like the strangers, and if each newcomer displaced the oldest, a fast flood would let no handshake finish. `StrangersTest.aNewServerGetsAPlace` is expected to fail.
+**A host that has never shown one** looks like the strangers, and if each newcomer displaced the oldest, a fast flood would let no handshake finish. But a real peer answers within a round trip, and a stranger keeps a place only by not answering.
+So any newcomer now takes the place of the oldest handshake of an unknown host whose other side has let its turn pass for a second. Time in the server's own queue does not count, and neither do bytes that complete no step.
+Strangers must then renew every place each second, where once in ten was enough, and each renewal is a place that the new server may get at one of its 20 attempts a second. `StrangersTest` and `HandshakeQueueTest` have the rule. It was not run with real sockets on many hosts.
+The cost is that at a full port, a new peer that takes over a second to answer must dial again.

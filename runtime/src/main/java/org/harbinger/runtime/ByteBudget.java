@@ -21,7 +21,7 @@ public final class ByteBudget {
         WATCHERS,
         APPS,
         SOURCES,
-        /** The operator, the strangers and the newcomers are one caller each. */
+        /** The operator, the strangers, the scrapers and the newcomers are one caller each. */
         NONE
     }
 
@@ -29,6 +29,8 @@ public final class ByteBudget {
     public enum Share {
         /** Of connections that have yet to say whose they are. */
         NEWCOMER(1, Crowd.NONE),
+        /** Of those who ask for the metrics without a key. */
+        SCRAPER(1, Crowd.NONE),
         /** Of those who have shown no right to anything. */
         STRANGER(2, Crowd.NONE),
         /** Of what stays for as long as a watch does. It leaves room for the requests that keep the watches up to date. */

@@ -4,7 +4,9 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class Strangers<C> {
     private static final int MOST_KNOWN_HOSTS = 16_384;
 
-    private final Map<Object, SequencedSet<C>> byHost = new LinkedHashMap<>();
+    private final Map<Object, SequencedMap<C, BooleanSupplier>> byHost = new LinkedHashMap<>();
 
     /** The hosts that have shown a certificate, the latest last. */
     private final SequencedSet<Object> known = new LinkedHashSet<>();
@@ -28,45 +30,46 @@ final class Strangers<C> {
         }
     }
 
-    /** Gives how many others its host has. */
-    synchronized int add(Object host, C connection) {
-        SequencedSet<C> its = byHost.computeIfAbsent(host, _ -> new LinkedHashSet<>());
-        its.add(connection);
-        return its.size() - 1;
+    synchronized int countOf(Object host) {
+        return byHost.containsKey(host) ? byHost.get(host).size() : 0;
+    }
+
+    synchronized void add(Object host, C connection, BooleanSupplier hasStalled) {
+        byHost.computeIfAbsent(host, _ -> new LinkedHashMap<>()).put(connection, hasStalled);
     }
 
     synchronized int size() {
-        return byHost.values().stream().mapToInt(SequencedSet::size).sum();
+        return byHost.values().stream().mapToInt(Map::size).sum();
     }
 
     synchronized void remove(Object host, C connection) {
-        byHost.computeIfPresent(host, (_, its) -> its.remove(connection) && its.isEmpty() ? null : its);
+        byHost.computeIfPresent(host, (_, its) -> its.remove(connection) != null && its.isEmpty() ? null : its);
     }
 
     /**
-     * Takes the oldest from the host that has most, so a flood from one place ends only its own. If no host has two, only a
-     * known newcomer takes a place, and only from an unknown host. Otherwise this gives null: a crowd of servers that each pushed
-     * out the oldest would let no handshake finish.
+     * Takes the oldest from the host that has most, so a flood from one place ends only its own. If no host has two, it takes
+     * the oldest of an unknown host: any for a known newcomer, and otherwise only one that has stalled. Failing that it gives
+     * null, since a crowd of servers that each pushed out the oldest would let no handshake finish.
      */
     synchronized @Nullable C takeLeastLikely(Object newcomersHost) {
-        Map.Entry<Object, SequencedSet<C>> busiest = byHost.entrySet().stream()
+        Map.Entry<Object, SequencedMap<C, BooleanSupplier>> busiest = byHost.entrySet().stream()
                 .max(Comparator.comparingInt(host -> host.getValue().size()))
                 .orElse(null);
         if (busiest != null && busiest.getValue().size() > 1) {
             return takeOldestOf(busiest);
         }
-        if (!known.contains(newcomersHost)) {
-            return null;
-        }
+        boolean newcomerIsKnown = known.contains(newcomersHost);
         return byHost.entrySet().stream()
                 .filter(host -> !known.contains(host.getKey()))
+                .filter(host -> newcomerIsKnown
+                        || host.getValue().firstEntry().getValue().getAsBoolean())
                 .findFirst()
                 .map(this::takeOldestOf)
                 .orElse(null);
     }
 
-    private C takeOldestOf(Map.Entry<Object, SequencedSet<C>> host) {
-        C oldest = host.getValue().getFirst();
+    private C takeOldestOf(Map.Entry<Object, SequencedMap<C, BooleanSupplier>> host) {
+        C oldest = host.getValue().firstEntry().getKey();
         remove(host.getKey(), oldest);
         return oldest;
     }

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -83,11 +84,11 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Peer {
         ended.whenComplete((_, _) -> endpointBytes.addAndGet(-waitingBytes.getAndSet(UNCOUNTED)));
     }
 
-    /** Takes over a new channel of this connection's loop. Its handshake has that {@code rank} in the queue. */
-    void attach(Channel newChannel, SslContext tls, HandshakeQueue handshakes, int rank) {
+    /** Takes over a new channel of this connection's loop. The costly {@code steps} of its handshake run elsewhere. */
+    void attach(Channel newChannel, SslContext tls, Executor steps) {
         channel = newChannel;
         newChannel.config().setOption(ChannelOption.TCP_NODELAY, true);
-        SslHandler handshake = tls.newHandler(newChannel.alloc(), handshakes.enter(rank, ended::isDone));
+        SslHandler handshake = tls.newHandler(newChannel.alloc(), steps);
         handshake.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MILLIS);
         newChannel.pipeline().addLast(handshake, codec, this);
         Cancellable ticks = loop.repeat(TimeUnit.MILLISECONDS.toNanos(Liveness.TICK_MILLIS), this::tick);

@@ -129,7 +129,9 @@ final class TlsEndpoint implements Endpoint {
                 host.loopOf(channel.eventLoop()), credentials, this::deliver, 2 * MAX_UNUSED_TICKS, waitingBytes);
         Object origin = channel.remoteAddress() instanceof InetSocketAddress remote ? remote.getAddress() : channel;
         accepted.add(connection);
-        int rank = strangers.add(origin, connection);
+        HandshakeQueue.Handshake handshake =
+                host.handshakes().enter(strangers.countOf(origin), connection.ended()::isDone);
+        strangers.add(origin, connection, () -> handshake.hasStalled(System.nanoTime()));
         connection.established().thenRun(() -> {
             strangers.remove(origin, connection);
             strangers.know(origin);
@@ -139,7 +141,7 @@ final class TlsEndpoint implements Endpoint {
             strangers.remove(origin, connection);
             LOG.debug("The connection from {} ended", channel.remoteAddress(), failure);
         });
-        connection.attach(channel, credentials.listening(), host.handshakes(), rank);
+        connection.attach(channel, credentials.listening(), handshake);
         if (closed) {
             connection.close();
         } else if (accepted.size() > maxConnections || strangers.size() > mostStrangers(host.heapBytes())) {
@@ -190,8 +192,8 @@ final class TlsEndpoint implements Endpoint {
                 .channel(NettyTransport.socketChannel())
                 .disableResolver()
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-                .handler(initializer(
-                        channel -> connection.attach(channel, credentials.dialling(), host.handshakes(), 0)));
+                .handler(initializer(channel -> connection.attach(
+                        channel, credentials.dialling(), host.handshakes().enter(0, connection.ended()::isDone))));
         CompletableFuture.supplyAsync(() -> HostPort.parse(hostPort).resolve(), host.resolver())
                 .thenAccept(remote -> bootstrap.connect(remote).addListener(attempt -> {
                     if (!attempt.isSuccess()) {

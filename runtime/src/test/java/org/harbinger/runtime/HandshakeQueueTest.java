@@ -18,11 +18,28 @@ class HandshakeQueueTest {
     private int steps;
 
     @Test
+    void aHandshakeStallsOnlyInTheOtherSidesTurn() {
+        HandshakeQueue.Handshake handshake = queue.enter(0, () -> false);
+        long minuteNanos = 60_000_000_000L;
+        assertThat(handshake.hasStalled(System.nanoTime() + minuteNanos)).isTrue();
+
+        handshake.execute(() -> {});
+        assertThat(handshake.hasStalled(System.nanoTime() + minuteNanos)).isFalse();
+
+        long beforeStepNanos = System.nanoTime();
+        thread.remove().run();
+        assertThat(handshake.hasStalled(beforeStepNanos + 999_000_000)).isFalse();
+        assertThat(handshake.hasStalled(System.nanoTime() + minuteNanos)).isTrue();
+    }
+
+    @Test
     void aFloodFromOneHostDelaysAnotherByOneHandshake() {
         Strangers<Integer> strangers = new Strangers<>();
         for (int i = 0; i <= 500; i++) {
             int connection = i;
-            int rank = strangers.add(connection < 500 ? "flood" : "server", connection);
+            String host = connection < 500 ? "flood" : "server";
+            int rank = strangers.countOf(host);
+            strangers.add(host, connection, () -> false);
             queue.enter(rank, () -> false).execute(() -> finished.add(connection));
         }
         thread.forEach(Runnable::run);

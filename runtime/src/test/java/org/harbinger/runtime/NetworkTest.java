@@ -236,8 +236,8 @@ class NetworkTest {
     @Test
     void aFloodFromOneHostEndsOnlyItsOwnHandshakes() {
         Strangers<String> strangers = new Strangers<>();
-        strangers.add("server", "slow");
-        List.of("a", "b", "c").forEach(connection -> strangers.add("flood", connection));
+        strangers.add("server", "slow", () -> false);
+        List.of("a", "b", "c").forEach(connection -> strangers.add("flood", connection, () -> false));
 
         assertThat(List.of(strangers.takeLeastLikely("flood"), strangers.takeLeastLikely("flood")))
                 .containsExactly("a", "b");

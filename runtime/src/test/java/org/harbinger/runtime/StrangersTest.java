@@ -2,7 +2,8 @@ package org.harbinger.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.harbinger.knownbugs.KnownBug;
+import java.util.HashSet;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -11,19 +12,24 @@ import org.junit.jupiter.api.Test;
 @Tag("fast")
 class StrangersTest {
     private final Strangers<String> strangers = new Strangers<>();
+    private final Set<String> stalled = new HashSet<>();
+
+    private void add(String host) {
+        strangers.add(host, "of " + host, () -> stalled.contains(host));
+    }
 
     @BeforeEach
     void fill() {
         strangers.know("s1");
         strangers.know("s2");
-        strangers.add("s1", "of s1");
+        add("s1");
         for (int n = 0; n < 256; n++) {
-            strangers.add("stranger " + n, "of stranger " + n);
+            add("stranger " + n);
         }
     }
 
     private String displacedBy(String host) {
-        strangers.add(host, "of " + host);
+        add(host);
         return strangers.takeLeastLikely(host);
     }
 
@@ -33,16 +39,14 @@ class StrangersTest {
     }
 
     @Test
-    void anotherStrangerDisplacesNobody() {
+    void anUnknownHostDisplacesNoHandshakeThatIsGoingOn() {
         assertThat(displacedBy("one more stranger")).isNull();
     }
 
     @Test
-    @KnownBug(
-            value =
-                    "nothing tells it from a stranger before its handshake: journal/bugs/strangers-fill-the-cluster-port.md",
-            failsWith = "the stranger that gives way")
-    void aNewServerGetsAPlace() {
-        assertThat(displacedBy("s3")).as("the stranger that gives way").isNotNull();
+    void aNewServerGetsThePlaceOfTheOldestStrangerThatHasStalled() {
+        stalled.addAll(Set.of("s1", "stranger 7", "stranger 9"));
+
+        assertThat(displacedBy("s3")).isEqualTo("of stranger 7");
     }
 }
