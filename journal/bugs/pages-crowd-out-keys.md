@@ -13,7 +13,10 @@ a key have a quarter of the slots.
 **Test.** `PagesTest` and `MetricsTest`. In the script, the keyed app's median is 6 ms beside the flood and 5 ms alone.
 
 **Attempts to break it.** An independent check flooded with unfinished heads, and `/metrics` got 429; see [that
-bug](unfinished-requests-fill-heap.md). Strangers' whole requests can still take the room of pages and `/metrics`, which have no caller. A scraper sends the same bytes as a stranger who asks for `/metrics`, so no room can be kept for it. P68 promises it none. `HandlerSlotsTest.strangersLeaveRoomForMetrics` is expected to fail.
+bug](unfinished-requests-fill-heap.md). Strangers' whole requests could then still take the room that pages and `/metrics` shared.
+
+**Room for the scraper.** `/metrics` is now a caller of its own, with its own line, an eighth of the slots and an eighth of the memory. That ends the harm of a flood of pages. A flood of `/metrics` itself sends the same bytes as the scraper,
+so a scraper may show a key or the token, and then has that caller's room. A wrong one is not refused. `ScraperTest` has both floods. Making every route without a key a caller was rejected: strangers could then hold five eighths of the memory, and not a quarter. Now they can hold about a third.
 
 **Cost.** An app that overloads its line of small searches has its other reads refused too. On HTTP/2, a piece that had to wait for the socket is
 written when there is room, and not in a turn.

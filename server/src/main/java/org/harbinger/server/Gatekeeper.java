@@ -61,6 +61,9 @@ final class Gatekeeper implements HttpFront.Guard {
         if (access == Route.Access.ANYONE) {
             return ApiKey.ANONYMOUS;
         }
+        if (access == Route.Access.SCRAPER) {
+            return scraper(headers);
+        }
         // Asked first, so that a stall which ends just now has not left the metadata below out of date.
         boolean stalled = node.isMetadataStalled();
         Topology metadata = node.topology();
@@ -97,6 +100,18 @@ final class Gatekeeper implements HttpFront.Guard {
         return spends
                 ? checkApp(metadata, secret)
                 : allowanceOf(metadata, secret).app();
+    }
+
+    /** Refuses nobody, since the metrics matter most when keys cannot be checked. */
+    private String scraper(HttpHeaders headers) {
+        if (bearer(headers) == null && !headers.contains(API_KEY)) {
+            return ApiKey.SCRAPER;
+        }
+        try {
+            return judge(Route.Access.APP, headers, false);
+        } catch (Refusal unknown) {
+            return ApiKey.SCRAPER;
+        }
     }
 
     @Override

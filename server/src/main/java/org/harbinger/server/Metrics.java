@@ -175,7 +175,7 @@ final class Metrics implements HttpFront.Observer {
     Route route() {
         return Route.of(
                 "GET /metrics",
-                Route.Access.ANYONE,
+                Route.Access.SCRAPER,
                 request -> scrape().passing(request, "text/plain; version=0.0.4; charset=utf-8"));
     }
 }

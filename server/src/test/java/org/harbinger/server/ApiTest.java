@@ -3,6 +3,7 @@ package org.harbinger.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import java.io.IOException;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -34,6 +36,7 @@ import org.harbinger.client.HarbingerClient;
 import org.harbinger.index.Founding;
 import org.harbinger.index.IndexNode;
 import org.harbinger.index.NodeConfig;
+import org.harbinger.index.metadata.ApiKey;
 import org.harbinger.index.metadata.Settings;
 import org.harbinger.ports.Ports;
 import org.harbinger.runtime.Credentials;
@@ -94,6 +97,17 @@ class ApiTest {
     static void stop() throws IOException {
         server.close();
         host.close();
+    }
+
+    @Test
+    void aScraperHasTheRoomOfWhatItShowsAndIsNeverTurnedAway() {
+        Gatekeeper guard = new Gatekeeper(node, standIn, Origins.NONE);
+        Function<String, String> showing = secret ->
+                guard.check(Route.Access.SCRAPER, new DefaultHttpHeaders().add("authorization", "Bearer " + secret));
+
+        assertThat(guard.check(Route.Access.SCRAPER, new DefaultHttpHeaders())).isEqualTo(ApiKey.SCRAPER);
+        assertThat(showing.apply("wrong")).isEqualTo(ApiKey.SCRAPER);
+        assertThat(showing.apply(token)).isEqualTo(ApiKey.OPERATOR);
     }
 
     @Test

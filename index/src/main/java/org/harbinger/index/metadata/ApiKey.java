@@ -19,10 +19,13 @@ public record ApiKey(String name, String secretHash, double queriesPerSecond, St
     /** The caller of what needs no key and has no quota, and of whatever is refused at the door. */
     public static final String STRANGER = "(stranger)";
 
+    /** The caller of the metrics, unless it shows a key or the token. */
+    public static final String SCRAPER = "(scraper)";
+
     /** The caller of a connection that has yet to bring a request. */
     public static final String NEWCOMER = "(newcomer)";
 
-    private static final Set<String> KEYLESS_CALLERS = Set.of(ANONYMOUS, OPERATOR, STRANGER, NEWCOMER);
+    private static final Set<String> KEYLESS_CALLERS = Set.of(ANONYMOUS, OPERATOR, STRANGER, SCRAPER, NEWCOMER);
 
     public ApiKey {
         Names.requireId("name", name);

@@ -116,8 +116,7 @@ abstract class Exchange {
             var _ = Compressed.isAccepted(headers);
             memory.holdHead(route, Heads.heapBytes(target, headers));
             // Links to pages may carry anything.
-            boolean heeded =
-                    route.access() != Route.Access.ANYONE || !route.parameters().isEmpty();
+            boolean heeded = !route.access().isOpen() || !route.parameters().isEmpty();
             Parameters parameters = (heeded ? url : new Url(url.path(), "")).parameters();
             parameters.allowOnly(route.parameters());
             body = new RequestBody(route, declaredBytes, memory);

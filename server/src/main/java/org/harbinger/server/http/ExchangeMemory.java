@@ -37,6 +37,8 @@ final class ExchangeMemory {
                 moveTo(caller, ByteBudget.Share.OPERATOR, ByteBudget.Share.OPERATOR);
             } else if (access == Route.Access.PUSHER) {
                 moveTo(caller, ByteBudget.Share.PUSH, ByteBudget.Share.PUSH_CONNECTION);
+            } else if (caller.equals(ApiKey.SCRAPER)) {
+                charge = charge.movedTo(caller, ByteBudget.Share.SCRAPER);
             } else {
                 moveTo(caller, ByteBudget.Share.SMALL, ByteBudget.Share.CONNECTION);
             }

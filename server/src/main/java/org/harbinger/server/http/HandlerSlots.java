@@ -50,7 +50,11 @@ final class HandlerSlots {
 
     private boolean isWithinShare(String caller) {
         int own = takenByCaller.getOrDefault(caller, 0);
-        int eighths = caller.equals(ApiKey.ANONYMOUS) || caller.equals(HttpFront.STRANGER) ? 4 : 7;
+        int eighths = switch (caller) {
+            case ApiKey.SCRAPER -> 1;
+            case ApiKey.ANONYMOUS, ApiKey.STRANGER -> 4;
+            default -> 7;
+        };
         return 8 * own < eighths * (SHARED_SLOTS - (shared - own));
     }
 

@@ -19,11 +19,17 @@ public record Route(
     public enum Access {
         /** No key, token or quota. */
         ANYONE,
+        /** Anyone too, but apart from those who ask for pages. A key or the token, if it is valid, brings its own room. */
+        SCRAPER,
         /** Apps within their quota, from any web origin, and the operator. */
         APP,
         /** Keys that may push readings, and the operator. */
         PUSHER,
         OPERATOR;
+
+        boolean isOpen() {
+            return this == ANYONE || this == SCRAPER;
+        }
 
         public boolean isOperatorOnly() {
             return this == OPERATOR;

@@ -3,7 +3,6 @@ package org.harbinger.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.harbinger.index.metadata.ApiKey;
-import org.harbinger.knownbugs.KnownBug;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,15 +29,11 @@ class HandlerSlotsTest {
     }
 
     @Test
-    @KnownBug(
-            value = "a scraper shows no key, so it is one of the strangers: journal/bugs/pages-crowd-out-keys.md",
-            failsWith = "room for a scraper")
     void strangersLeaveRoomForMetrics() {
         var _ = takeAll(HttpFront.STRANGER, Route.Access.ANYONE);
 
-        assertThat(slots.tryTake(HttpFront.STRANGER, Route.Access.ANYONE))
-                .as("room for a scraper")
-                .isTrue();
+        assertThat(takeAll(ApiKey.SCRAPER, Route.Access.SCRAPER)).isEqualTo(32);
+        assertThat(slots.tryTake("prometheus", Route.Access.SCRAPER)).isTrue();
     }
 
     private int takeAll(String caller, Route.Access access) {
