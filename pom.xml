@@ -139,6 +139,26 @@
         <version>3.14.0</version>
       </dependency>
       <dependency>
+        <groupId>org.eclipse.californium</groupId>
+        <artifactId>scandium</artifactId>
+        <version>3.14.0</version>
+      </dependency>
+      <dependency>
+        <groupId>org.eclipse.californium</groupId>
+        <artifactId>cf-oscore</artifactId>
+        <version>3.14.0</version>
+      </dependency>
+      <dependency>
+        <groupId>org.eclipse.leshan</groupId>
+        <artifactId>leshan-server-cf</artifactId>
+        <version>2.0.0-M15</version>
+      </dependency>
+      <dependency>
+        <groupId>org.eclipse.leshan</groupId>
+        <artifactId>leshan-client-cf</artifactId>
+        <version>2.0.0-M15</version>
+      </dependency>
+      <dependency>
         <groupId>com.tngtech.archunit</groupId>
         <artifactId>archunit</artifactId>
         <version>1.5.1</version>

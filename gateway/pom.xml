@@ -7,7 +7,7 @@
     <version>0.5.0</version>
   </parent>
   <artifactId>harbinger-gateway</artifactId>
-  <description>A reference gateway that reads real devices over CoAP and HTTP, and follows MQTT brokers and GBFS feeds</description>
+  <description>A reference gateway that reads real devices over CoAP, HTTP and LwM2M, and follows MQTT brokers and GBFS feeds</description>
 
   <dependencies>
     <dependency>
@@ -23,6 +23,15 @@
     <dependency>
       <groupId>org.eclipse.californium</groupId>
       <artifactId>californium-core</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.eclipse.leshan</groupId>
+      <artifactId>leshan-server-cf</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.eclipse.leshan</groupId>
+      <artifactId>leshan-client-cf</artifactId>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>

@@ -17,6 +17,7 @@ import org.harbinger.gateway.ReplyFormat;
 import org.harbinger.gateway.WatchedFile;
 import org.harbinger.gateway.gbfs.FeedFollower;
 import org.harbinger.gateway.gbfs.StationRegistrar;
+import org.harbinger.gateway.lwm2m.Lwm2mLink;
 import org.harbinger.gateway.mqtt.Broker;
 import org.harbinger.gateway.mqtt.MessageReader.Quantity;
 import org.harbinger.gateway.mqtt.MqttBridge;
@@ -39,7 +40,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "gateway",
         description = {
-            "Runs a gateway. It reads devices over CoAP and HTTP, or follows an MQTT broker or a GBFS feed.",
+            "Runs a gateway. It reads devices over CoAP, HTTP and LwM2M, or follows an MQTT broker or a GBFS feed.",
             "To push readings it uses HARBINGER_TOKEN, or else a key in HARBINGER_API_KEY that was made with --push."
         },
         customSynopsis = {
@@ -88,6 +89,10 @@ final class GatewayCommand implements Callable<Integer> {
     @ArgGroup(exclusive = false, heading = "%nTo read devices:%n")
     RelayOptions relay = new RelayOptions();
 
+    @ArgGroup(exclusive = false, heading = "%nTo read LwM2M devices:%n")
+    @Nullable
+    Lwm2mOptions lwm2m;
+
     @ArgGroup(exclusive = false, heading = "%nTo follow a broker:%n")
     @Nullable
     MqttOptions mqtt;
@@ -106,6 +111,10 @@ final class GatewayCommand implements Callable<Integer> {
                 gbfs == null || replies.valueMap.isEmpty(),
                 "--value-map",
                 "cannot be used with --gbfs, whose values are counts");
+        BadUsage.unless(
+                lwm2m == null || (mqtt == null && gbfs == null),
+                "--lwm2m",
+                "cannot be used with --mqtt or --gbfs; run a gateway for each");
         try (HarbingerClient client = cluster.connect()) {
             if (mqtt != null) {
                 followBroker(mqtt, uploaderOf(client));
@@ -178,13 +187,17 @@ final class GatewayCommand implements Callable<Integer> {
         WatchedFile<Map<String, Device>> list = new WatchedFile<>(devices, () -> replies.read(source));
         Credentials own = Credentials.load(relay.credentials, Role.GATEWAY, id).watched();
         SiblingPushes siblings = new SiblingPushes();
-        try (RealHost host = RealHost.startWithoutDisk(1, own);
+        try (Lwm2mLink link = lwm2m == null ? null : lwm2m.open(list.contents());
+                RealHost host = RealHost.startWithoutDisk(1, own);
                 DeviceRadio radio = new DeviceRadio(
                         list.contents(),
                         relay.settings(own.secret(), sourceTrusted),
                         new OwnReadsFirst(siblings, host.clock()),
                         host.eventLoops(),
                         host.clock())) {
+            if (link != null) {
+                radio.readLwm2mThrough(link);
+            }
             if (ClusterOptions.canPush()) {
                 Pusher pusher = ClusterOptions.pusher(client);
                 siblings.start(new Uploader(
@@ -192,7 +205,12 @@ final class GatewayCommand implements Callable<Integer> {
             }
             Relay receiver = new Relay(
                     id, relay.readsPerSecond, radio, host.clock(), host.loops().getFirst(), host.newRandom());
-            list.watch(radio::replaceDevices);
+            list.watch(changed -> {
+                if (link != null) {
+                    link.replaceDevices(changed);
+                }
+                radio.replaceDevices(changed);
+            });
             System.out.println("ready " + host.listen(relay.address, receiver).address());
             Thread.currentThread().join();
         }

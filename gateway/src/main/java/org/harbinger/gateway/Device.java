@@ -12,12 +12,12 @@ import java.util.List;
 public record Device(URI url, ReplyFormat format, List<Header> headers, String sharedName) {
     /** Throws an {@link IllegalArgumentException} for the operator if no request could be sent to the URL, or no reply dated. */
     public Device {
-        var _ = new Authority(url);
+        Object _ = url.getScheme().equals(Lwm2mUrl.SCHEME) ? Lwm2mUrl.of(url) : new Authority(url);
         if (format.valuePath() != null && format.timePath() == null && !format.measuresOnRequest()) {
             throw new IllegalArgumentException(
                     "value_path needs a time_path, or measures_on_request if the device takes a new reading for each request");
         }
-        if (!headers.isEmpty() && url.getScheme().equals("coap")) {
+        if (!headers.isEmpty() && !url.getScheme().startsWith("http")) {
             throw new IllegalArgumentException("http_header cannot be sent over CoAP");
         }
     }
@@ -28,6 +28,10 @@ public record Device(URI url, ReplyFormat format, List<Header> headers, String s
 
     boolean sharesBatteryWith(Device other) {
         return !sharedName.isEmpty() && sharedName.equals(other.sharedName);
+    }
+
+    public boolean isLwm2m() {
+        return url.getScheme().equals(Lwm2mUrl.SCHEME);
     }
 
     boolean isCoap() {

@@ -6,7 +6,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 
 /** One way of asking a device. */
-interface DeviceLink {
+public interface DeviceLink {
     /**
      * What a device answered.
      *
@@ -14,11 +14,11 @@ interface DeviceLink {
      * @param flaw why the body cannot be used, in words for the operator; empty if it can
      */
     record Answer(byte[] body, OptionalLong cachedMillis, String flaw) {
-        Answer(byte[] body, OptionalLong cachedMillis) {
+        public Answer(byte[] body, OptionalLong cachedMillis) {
             this(body, cachedMillis, "");
         }
 
-        static Answer flawed(String flaw) {
+        public static Answer flawed(String flaw) {
             return new Answer(new byte[0], OptionalLong.empty(), flaw);
         }
     }

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.harbinger.api.PushedReading;
 import org.harbinger.gateway.DeviceLink.Answer;
+import org.harbinger.gateway.RegisteredLink.Unreached;
 import org.harbinger.protocol.Radio;
 import org.harbinger.protocol.wire.Result;
 import org.harbinger.runtime.Clock;
@@ -49,6 +50,7 @@ public final class DeviceRadio implements Radio, AutoCloseable {
     private final HttpLink http;
     private final CoapLink coap;
     private volatile Devices devices;
+    private volatile RegisteredLink lwm2m = RegisteredLink.NONE;
 
     /** {@code siblingValues} takes what a reply says of the sensors that were not asked for, and must not block. */
     public DeviceRadio(
@@ -74,6 +76,11 @@ public final class DeviceRadio implements Radio, AutoCloseable {
         this.coap = new CoapLink(settings.coapAddress, settings.secret, clock, addresses);
     }
 
+    /** Call it before a relay uses this radio. The caller keeps the link's list of devices up to date, and closes it. */
+    public void readLwm2mThrough(RegisteredLink link) {
+        lwm2m = link;
+    }
+
     /** The clock that dates the values of siblings. */
     public long wallMillis() {
         return clock.wallMillis();
@@ -91,32 +98,45 @@ public final class DeviceRadio implements Radio, AutoCloseable {
 
     @Override
     public boolean reaches(String sensor) {
-        return devices.of(sensor) != null;
+        return devices.of(sensor) != null && obstacle(sensor).isEmpty();
     }
 
     @Override
     public String whyUnreached(String sensor) {
         return devices.isLeftOut(sensor)
                 ? "another row of the device list has the sensor's url, and not its device"
-                : "";
+                : obstacle(sensor).map(Unreached::getMessage).orElse("");
+    }
+
+    private Optional<Unreached> obstacle(String sensor) {
+        return Optional.ofNullable(devices.of(sensor)).filter(Device::isLwm2m).flatMap(lwm2m::obstacle);
+    }
+
+    private DeviceLink linkTo(Device device) {
+        return device.isLwm2m() ? lwm2m : device.isCoap() ? coap : http;
     }
 
     @Override
     public CompletableFuture<?> prepare(String sensor) {
         siblingValues.reading(sensor);
         Device device = devices.of(sensor);
-        return device == null ? CompletableFuture.allOf() : addresses.lookUp(device.url());
+        return device == null || device.isLwm2m() ? CompletableFuture.allOf() : addresses.lookUp(device.url());
     }
 
     @Override
     public void transmit(String sensor, long seq, Consumer<Reply> done) {
         Devices listed = devices;
         start(sensor, listed, done, (device, sentMillis) -> {
-            Optional<Answer> answer = (device.isCoap() ? coap : http).ask(device, patience);
+            Optional<Answer> answer = linkTo(device).ask(device, patience);
             answer.ifPresent(
                     given -> listed.forEachSibling(sensor, (sibling, its) -> share(sibling, its, given, sentMillis)));
             return replyIn(device, answer, sentMillis);
         });
+    }
+
+    @Override
+    public void listen(Listener listener) {
+        lwm2m.listen(listener);
     }
 
     /** A boolean goes as one, since only the servers know whether its kind has two states. */
@@ -206,6 +226,10 @@ public final class DeviceRadio implements Radio, AutoCloseable {
                 LOG.info("No reply from {}", sensor);
             }
             return withWhyUnverified(reply, device);
+        } catch (RegisteredLink.Asleep _) {
+            return Reply.ASLEEP;
+        } catch (Unreached e) {
+            return UNLISTED.withProblem(String.valueOf(e.getMessage()));
         } catch (MessageIds.NoneFree e) {
             LOG.debug("Cannot ask {} yet", sensor, e);
             return BUSY;

@@ -89,6 +89,9 @@ final class Devices {
     }
 
     private static Resource resourceOf(URI url) {
+        if (url.getScheme().equals(Lwm2mUrl.SCHEME)) {
+            return new Resource(true, "", 0, Lwm2mUrl.of(url).endpoint(), List.of());
+        }
         Authority authority = new Authority(url);
         String path = url.normalize().getPath();
         return new Resource(

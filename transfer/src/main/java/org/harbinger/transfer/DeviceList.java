@@ -15,7 +15,7 @@ import org.harbinger.api.Refusal;
 
 /** Reads a gateway's devices as an import would, so that one file gives both the same ids. */
 public final class DeviceList {
-    private static final List<String> SCHEMES = List.of("coap", "http", "https");
+    private static final List<String> SCHEMES = List.of("coap", "http", "https", "lwm2m");
     private static final List<Column> DECLARING = List.of(
             Column.DEVICE,
             Column.HTTP_HEADER,
