@@ -74,7 +74,7 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations:
               summary: "No server leads the cluster"
-              runbook: docs/operating/runbooks/lost-majority.md
+              runbook: docs/operating/runbooks/no-leader.md
 
   - name: trouble in the field, seen partly by each server
     interval: 1m

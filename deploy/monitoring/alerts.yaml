@@ -17,7 +17,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: No server leads the cluster
-          runbook: docs/operating/runbooks/lost-majority.md
+          runbook: docs/operating/runbooks/no-leader.md
 
       - alert: HarbingerDegraded
         expr: max(harbinger_cluster_health) == 1

@@ -16,3 +16,5 @@ A wiped server whose seeds are all gone needs the operator too, for [another rea
 
 **Since then.** That let the old cluster serve, so [the wait is back](../waiting-for-holders.md) beside a dead server, at every size. A wiped disk no longer waits at any size if its server has kept its mark, and the test above passes.
 `ControlSeatsTest.shouldGoOnByItselfAfterAPowerCutBesideADeadSeat` is now the expected failure.
+
+**Now.** [One holder can be spared](../sparing-one-holder.md) from four servers on, and that test passes. `PowerCutWithoutMarksTest.shouldGoOnByItself` is the expected failure on three.

@@ -21,7 +21,6 @@ Every recovery now records the epoch that it went on from, so the same rule cove
 
 **Cost.** Two stored fields and one in frames.
 
-**What remains.** A recovery that 0.3.0 ran leaves no such record, so the operator must still empty one side after it. Nothing is discarded. Giving way without the record is the fix that was undone above, and a released program cannot be made to write one.
-`shouldWriteThemOffAfterARecoveryByTheEarlierRelease` is expected to fail.
+**Since 0.5.0** a recovery from such a server is refused, as it is a minority, and [the record is deleted](../sparing-one-holder.md#what-became-of-rival-histories). If an earlier release left two such histories, neither discards anything, and the operator empties one side.
 
 **Test.** `MissedFinalizingTest`

@@ -60,7 +60,7 @@ Nothing else gives evidence that can be relied on:
 | A wait that the operator can end for good | What ends it is the word that the removed server's folder will never be used again. That is what `servers remove` means already, and case 3 is that word being broken. |
 | Lost servers refuse to be written off by a folder that they had removed | Nothing is set aside, but two clusters then serve for good, and each spends every budget. That would also happen when they start while the other runs, which is harmless today. |
 
-What they acknowledged is kept in the `written-off-*` files, and can be [read from there](../../docs/operating/runbooks/old-cluster-returns.md).
+What they acknowledged is kept in the `written-off-*` files, and can be [read from there](../../docs/operating/runbooks/no-leader.md).
 
 **To avoid it,** empty a server's folder when it is removed, and start lost servers empty or while the cluster serves.
 

@@ -3,7 +3,7 @@
 
 Promise: P112 (each usable count is saved) and P62. A regression from 0.3.0.
 
-Steps, in the order of docs/operating/runbooks/lost-majority.md:
+Steps, in the order of docs/operating/runbooks/no-leader.md:
   1. Four servers with replicas=3 follow a feed whose station_information has a ttl of a day. Back up.
   2. Lose the three that hold the stations' shard, and recover.
   3. Restart the feed's gateway with the new token (the runbook's step 4).

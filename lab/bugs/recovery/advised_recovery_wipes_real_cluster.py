@@ -2,7 +2,7 @@
 """Following the advice of `status` on two returned old servers makes the healthy, real cluster discard its data.
 
 Promises: P4 (docs/reference/guarantees.md: after a recovery, "later writes are as safe as the copies that are left,
-even if the lost servers come back") and P84 (a removed server takes no part). Only runbooks/old-cluster-returns.md
+even if the lost servers come back") and P84 (a removed server takes no part). Only runbooks/no-leader.md
 warns of this advice.
 
 Steps: s2 and s3 are lost. Recover on s1, add s4 and s5, remove s2 and s3, and save a sensor on all three copies.

@@ -2,7 +2,7 @@
 """Lost servers that wake stop the recovered cluster and serve without its writes, if the survivor had missed a change of token.
 
 Promises: P84, P4 and P2. docs/reference/guarantees.md: "Later writes are as safe as the copies that are left, even if the lost
-servers come back", with exceptions that do not include this. lost-majority.md advises --credentials for such a survivor.
+servers come back", with exceptions that do not include this. no-leader.md advises --credentials for such a survivor.
 
 Steps:
   1. While s3 is down, the operator replaces the token.

@@ -2,7 +2,7 @@
 """An empty new server stops a recovered cluster that was serving, if one of its seeds is a lost server that knew a later
 token than the survivor.
 
-Promise: P84 and P61. docs/operating/runbooks/lost-majority.md tells the operator of such a survivor to recover with
+Promise: P84 and P61. docs/operating/runbooks/no-leader.md tells the operator of such a survivor to recover with
 --credentials, and does not say that this makes the recovery void. A lost server that returns is said to be harmless.
 
 Steps: s1 is down while the token is replaced. s2 and s3 are lost. The operator recovers from s1 with --credentials, and

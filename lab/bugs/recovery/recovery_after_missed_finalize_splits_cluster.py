@@ -2,7 +2,7 @@
 """One recovery from a server that was away during `upgrade finalize` leaves two histories, and adding a server then
 stops the recovered cluster.
 
-Promise: P84 and P61. docs/operating/runbooks/old-cluster-returns.md calls a returning lost server harmless, and says
+Promise: P84 and P61. docs/operating/runbooks/no-leader.md calls a returning lost server harmless, and says
 that two histories take a second recovery, a replaced token, a removed server or an old copy. None is involved.
 
 Steps: three servers are upgraded from 0.3.0 (OLD_HARBINGER). s3 is dead when the upgrade is finalized, as the manual

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A replaced token takes over the whole cluster and undoes the majority's writes, from a server that missed `upgrade finalize`.
 
-Promises: P82, P69 and P4. docs/operating/runbooks/lost-majority.md: "Servers that know of a later token reject a
+Promises: P82, P69 and P4. docs/operating/runbooks/no-leader.md: "Servers that know of a later token reject a
 recovery that was made with an earlier one."
 
 Steps: three servers are upgraded from 0.3.0 (OLD_HARBINGER). While s3 is dead the operator replaces the token, and then

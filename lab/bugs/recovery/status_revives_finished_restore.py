@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """After a power cut, `status` says that a finished restore has not finished, and advises running it again.
 
-Promise: P55 (docs/operating/monitoring.md: `status` names each problem and its remedy). runbooks/power-cut.md admits
+Promise: P55 (docs/operating/monitoring.md: `status` names each problem and its remedy). runbooks/no-leader.md admits
 it.
 
 Steps: kill three servers as soon as `restore` has exited with 0, and start two of them.

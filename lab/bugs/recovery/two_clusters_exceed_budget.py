@@ -2,7 +2,7 @@
 """A gateway that restarts obeys the old cluster again, so two clusters spend one sensor's budget.
 
 Promises: P3 and P33 (docs/reference/guarantees.md: no sensor has over 30 contacts in any hour; a bucket of 3 gains
-one every 130 s). Only runbooks/old-cluster-returns.md admits it. docs/known-issues.md says that gateways refuse the
+one every 130 s). Only runbooks/no-leader.md admits it. docs/known-issues.md says that gateways refuse the
 old cluster.
 
 Steps: lose three of four servers, and recover on s1 with --old-cluster-stopped. The three boot again, cut off from

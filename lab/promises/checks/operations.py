@@ -11,7 +11,7 @@ WAITS = {
     "drained": "P59",
     "led after a recovery": "P61",
     "whole after a recovery": "P61",
-    "led after a plain recovery": "P52",
+    "led after a power cut": "P52",
     "created": "P50",
     "healthy after a restore": "P64",
     "led without a server that died under 10 s before a restart": "P54",

@@ -37,9 +37,6 @@ def check_commands(history: History, verdict: Verdict) -> None:
             verdict.expect(
                 "P81", "it is refused if the absent server may hold the last writes", not event["done"], event
             )
-        else:
-            ended = event["advised"] and event["done"]
-            verdict.expect("P52", "`status` names the one command that ends that wait", ended, event)
         before, after = event["generations"]
         verdict.expect("P81", "a plain recovery after a power cut forces nothing", before and before == after, event)
     for event in history.of("outdated"):

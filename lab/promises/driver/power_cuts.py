@@ -1,10 +1,9 @@
-"""Long stops of all servers, after which the cluster cannot rule out that a recovery went on without it."""
+"""Long stops of all servers."""
 
 from time import sleep
 
 from driver.api import Api, sensor_path
 from driver.faults import Faults
-from driver.health import asks_for_plain_recovery
 from driver.jobs import insist, together
 from driver.recorder import now
 from events import Json
@@ -29,34 +28,37 @@ def ask_while_it_waits(api: Api, n: int, length_s: float, *paths: str) -> list[J
 
 
 def cut_power(faults: Faults) -> None:
-    """One of the metadata's voters does not start again until the operator has tried a plain recovery."""
+    """One of the metadata's voters stays away. The rest go on by themselves, unless it has a vote in a group of three."""
     cluster, api = faults.cluster, faults.api
     groups = faults.health.heal(0)["groups"]
     name = faults.random.choice(next(group for group in groups if group["holds"] == "map")["members"])
     absent, before = int(name[1:]), api.operate("GET", "/v1/settings")[0].get("generation")
-    needed = any(name in group["members"] and len(group["members"]) <= 3 for group in groups)
+    needing = [group["holds"] for group in groups if name in group["members"] and len(group["members"]) <= 3]
     with faults.fault("power cut", cluster.servers):
         together(*[lambda n=n: cluster.signal(n, "KILL") for n in cluster.servers])
         sleep(LONG_STOP_S)
         for n in faults.others(absent):
             cluster.start(n)
         asked = faults.random.choice(faults.others(absent))
-        for attempt in ask_while_it_waits(api, asked, 30):
+        for attempt in ask_while_it_waits(api, asked, 30) if "map" in needing else ():
             api.save("waiting", since="a power cut", **attempt)
-        problems = insist(lambda: api.status(server=asked), "the status")["problems"]
+        faults.health.wait_for("led after a power cut", lambda status: is_led_without(status, name), 60)
         done = cluster.command("servers", "recover")
-        if done:
-            faults.health.wait_for(
-                "led after a plain recovery", lambda status: all(group["leader"] for group in status["groups"]), 60
-            )
         cluster.start(absent)
     faults.health.heal()
     cluster.note(
         "plain recovery",
-        needed=needed,
-        advised=asks_for_plain_recovery(problems),
+        needed=bool(needing),
         done=done,
         generations=[before, api.operate("GET", "/v1/settings")[0].get("generation")],
+    )
+
+
+def is_led_without(status: Json, absent: str) -> bool:
+    """Whether every group that can spare this server has a leader. None can if the metadata cannot."""
+    stuck = [group for group in status["groups"] if absent in group["members"] and len(group["members"]) <= 3]
+    return any(group["holds"] == "map" for group in stuck) or all(
+        group["leader"] or group in stuck for group in status["groups"]
     )
 
 

@@ -8,7 +8,6 @@ simple("P81", "a plain recovery of a healthy cluster forces nothing", "needless 
 simple(
     "P81", "it is refused if the absent server may hold the last writes", "plain recovery", {"done": True}, needed=True
 )
-simple("P52", "`status` names the one command that ends that wait", "plain recovery", {"advised": False}, needed=False)
 simple("P81", "a plain recovery after a power cut forces nothing", "plain recovery", {"generations": ["0.1", "0.2"]})
 simple("P141", "lost servers that start again wait until they are told to go on", "old cluster serves", {"told": False})
 simple("P141", "until then they save nothing and call no answer complete", "old cluster asked", {"served": True})

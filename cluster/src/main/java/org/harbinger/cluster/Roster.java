@@ -33,8 +33,6 @@ public interface Roster {
         /** Whether this folder has no copy of the metadata yet, and so cannot tell that a recovery is void. */
         boolean lacksMetadata();
 
-        boolean holdsReplicas();
-
         boolean hasRemoved(String server);
 
         /** Whether a recovery rested on a replaced token or on folders that had left the cluster, or overlooked most of its voters. */
@@ -93,12 +91,6 @@ public interface Roster {
 
     /** Whether this folder's id has only been proposed, as far as any server knows that this one has heard. */
     boolean isOnlyProposed();
-
-    /** Keeps what a recovery of the metadata rested on, where the cluster version lets it add no fork to the history. */
-    void noteUnnamedRecovery(Fork recovery);
-
-    /** The last of those that this server knows of, oldest first. */
-    List<Fork> unnamedRecoveries();
 
     /** Takes the metadata's record of who holds these names, unless a later holder has been heard. */
     void learn(Collection<Holder> holders);

@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Refusal;
 import org.harbinger.cluster.Cluster;
@@ -126,7 +125,7 @@ final class Founder {
     }
 
     private boolean beginsWithFork() {
-        return founders.size() > 1 && versions.spoken().newest() >= ClusterVersion.SAFER_RULES.number();
+        return founders.size() > 1;
     }
 
     /** A server with seeds may yet join the caller's cluster through one of them. */

@@ -1,6 +1,7 @@
 package org.harbinger.cluster.replica;
 
 import com.google.protobuf.ByteString;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -61,10 +62,38 @@ public final class Electorate {
         return replicas.values().stream()
                 .map(Outlook::getStanding)
                 .filter(standing -> !standing.getIncomplete())
-                .flatMap(standing -> Stream.of(standing.getCommitted(), standing.getEffective()))
-                .map(Configuration::new)
-                .flatMap(members -> Stream.concat(Stream.of(members), members.successors().stream()))
+                .flatMap(Electorate::membershipsIn)
                 .anyMatch(members -> members.isQuorum(absent));
+    }
+
+    /**
+     * Whether the voters that have answered with whole replicas are a quorum without any one of them, which may be an old copy.
+     * No recovery has stopped those, so the group has not been forced while most of its voters survived.
+     */
+    public boolean hasQuorumToSpare() {
+        List<String> whole = wholeReplicas();
+        return whole.stream()
+                .max(Comparator.comparing(this::lastOf, RaftModels.COMPLETENESS))
+                .map(best -> membershipsIn(outlook(best).getStanding())
+                        .allMatch(members -> whole.stream()
+                                .allMatch(copy -> members.isQuorum(voter -> whole.contains(voter.server())
+                                        && outlook(voter.server()).getSeatId() == voter.id()
+                                        && !voter.server().equals(copy)))))
+                .orElse(false);
+    }
+
+    /** The servers whose replicas have all their data, and have been neither stopped nor superseded by a recovery. */
+    public List<String> wholeReplicas() {
+        return replicas.keySet().stream()
+                .filter(server ->
+                        takesPart(server) && !outlook(server).getStanding().getIncomplete())
+                .toList();
+    }
+
+    private static Stream<Configuration> membershipsIn(Standing standing) {
+        return Stream.of(standing.getCommitted(), standing.getEffective())
+                .map(Configuration::new)
+                .flatMap(members -> Stream.concat(Stream.of(members), members.successors().stream()));
     }
 
     private boolean winsNow(String candidate) {

@@ -5,13 +5,8 @@ import java.util.List;
 import org.harbinger.cluster.wire.Fork;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The forks that one history has, after the last that it shares with another.
- *
- * @param missedLastFork whether it begins with a recovery that did not know of the other's last fork. No folder that has that fork
- *     can join it with its data.
- */
-record Branch(List<Fork> forks, boolean missedLastFork) {
+/** The forks that one history has, after the last that it shares with another. */
+record Branch(List<Fork> forks) {
     private static final Comparator<Fork> AGE =
             Comparator.comparingLong(Fork::getEpoch).thenComparingLong(Fork::getId);
 
@@ -24,19 +19,10 @@ record Branch(List<Fork> forks, boolean missedLastFork) {
     Fork leavingBehind(String server, long itsEpoch, boolean votesAlone) {
         return forks.reversed().stream()
                 .filter(fork -> fork.hasForcing()
-                        ? missedLastFork || namesAsLost(fork, server)
+                        ? fork.getForcing().getLostServersList().contains(server)
                         : votesAlone && canContinue(itsEpoch))
                 .findFirst()
                 .orElse(null);
-    }
-
-    /** Whether it would cost a server its data, though no operator has named that server as lost. */
-    boolean overlooks(String server) {
-        return missedLastFork && forks.stream().noneMatch(fork -> namesAsLost(fork, server));
-    }
-
-    private static boolean namesAsLost(Fork fork, String server) {
-        return fork.getForcing().getLostServersList().contains(server);
     }
 
     /** False if a folder at this epoch has been through a recovery that this history has not. */

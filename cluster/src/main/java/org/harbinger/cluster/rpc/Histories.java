@@ -3,9 +3,7 @@ package org.harbinger.cluster.rpc;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.harbinger.cluster.Roster.Knowledge;
 import org.harbinger.cluster.store.ServerIdentity;
 import org.harbinger.cluster.wire.Fork;
@@ -25,8 +23,6 @@ import org.slf4j.LoggerFactory;
  *       gone on without the others: a recovery named it as lost, or it still takes itself for the only voter.
  *   <li>It does not follow a recovery that it knows to be {@linkplain Knowledge#isVoid void}. Until it has the metadata
  *       to tell by, it goes with its {@link Seeds}.
- *   <li>A recovery that missed only the other's last note of a second voter counts as continuing it. A server with replicas follows
- *       such a recovery only if that named it as lost, since it must set them aside.
  *   <li>Any other two are {@link Rivals}. They exchange nothing, and neither discards anything.
  * </ul>
  */
@@ -38,7 +34,6 @@ final class Histories {
     private final Epochs epochs;
     private final Rivals rivals;
     private final Seeds seeds;
-    private final UnnamedRecoveries unnamed;
     /** The last fork with which each server was last heard. */
     private final Map<String, Long> lastForks = new ConcurrentHashMap<>();
 
@@ -48,13 +43,12 @@ final class Histories {
         this.epochs = epochs;
         this.rivals = rivals;
         this.seeds = seeds;
-        this.unnamed = new UnnamedRecoveries(identity);
     }
 
     Frame.Builder sign(Frame.Builder frame) {
         History own = identity.history();
         long last = lastOf(own.getForksList());
-        unnamed.sign(frame).setLastFork(last);
+        frame.setLastFork(last);
         return last == 0 || lastForks.getOrDefault(frame.getTo(), 0L) == last ? frame : frame.setHistory(own);
     }
 
@@ -67,18 +61,12 @@ final class Histories {
         }
     }
 
-    void noteUnnamedRecovery(Fork recovery) {
-        unnamed.add(List.of(recovery));
-    }
-
     /** Whether the frame is from exactly this server's history, as nearly all are. */
     boolean isOwn(Frame frame) {
         if (lastForks.getOrDefault(frame.getFrom(), 0L) != frame.getLastFork()) {
             lastForks.put(frame.getFrom(), frame.getLastFork());
         }
-        boolean isOwn = frame.getLastFork() == lastOf(identity.history().getForksList());
-        unnamed.hear(frame, isOwn);
-        return isOwn;
+        return frame.getLastFork() == lastOf(identity.history().getForksList());
     }
 
     /**
@@ -87,20 +75,17 @@ final class Histories {
      * @param holdsName false if the sender's name has passed to another process, so that it can lead this server nowhere
      */
     synchronized boolean admits(Frame frame, Notice notice, boolean holdsName, Knowledge knowledge) {
-        List<Fork> ownNamed = identity.history().getForksList();
-        List<Fork> theirsNamed = historyOf(frame, ownNamed);
-        if (theirsNamed == null || epochs.isSettingAside()) {
+        List<Fork> own = identity.history().getForksList();
+        List<Fork> theirs = historyOf(frame, own);
+        if (theirs == null || epochs.isSettingAside()) {
             return false;
         }
-        List<Fork> own = withMissedFork(theirsNamed, ownNamed, identity.unnamedRecoveries(), identity.epoch());
-        List<Fork> theirs = withMissedFork(ownNamed, theirsNamed, frame.getUnnamedRecoveriesList(), frame.getEpoch());
         int shared = sharedLength(own, theirs);
-        Branch ownBranch = new Branch(own.subList(shared, own.size()), own.size() > ownNamed.size());
-        Branch theirBranch = new Branch(theirs.subList(shared, theirs.size()), theirs.size() > theirsNamed.size());
+        Branch ownBranch = new Branch(own.subList(shared, own.size()));
+        Branch theirBranch = new Branch(theirs.subList(shared, theirs.size()));
         String sender = frame.getFrom();
         if (ownBranch.isEmpty()) {
-            if (theirBranch.forks().stream().anyMatch(fork -> fork.hasForcing() && knowledge.isVoid(fork))
-                    || (theirBranch.overlooks(self) && knowledge.holdsReplicas())) {
+            if (theirBranch.forks().stream().anyMatch(fork -> fork.hasForcing() && knowledge.isVoid(fork))) {
                 rivals.dispute(sender);
                 return false;
             }
@@ -144,31 +129,7 @@ final class Histories {
                     self,
                     frame.getFrom());
         }
-        unnamed.add(frame.getUnnamedRecoveriesList());
         epochs.setAsideFor(missed.getEpoch(), frame.getHistory());
-    }
-
-    /**
-     * A server's history as it would be had its recovery known of the last fork of the {@code other}, if that is all that parts them,
-     * and only shows a second voter. Otherwise it is just {@code forks}. The two then compare like any others.
-     *
-     * @param epoch the server's, which shows which of the {@code unnamed} recoveries it has been through
-     */
-    private static List<Fork> withMissedFork(List<Fork> other, List<Fork> forks, List<Fork> unnamed, long epoch) {
-        int shared = sharedLength(other, forks);
-        if (other.size() != shared + 1 || other.getLast().hasForcing()) {
-            return forks;
-        }
-        List<Fork> rest = forks.subList(shared, forks.size());
-        Predicate<Fork> missedIt = recovery -> recovery.getForcing().hasEarlierEpoch()
-                && recovery.getForcing().getEarlierEpoch() == other.getLast().getEpoch();
-        List<Fork> missing = unnamed.stream()
-                .filter(missedIt.and(recovery -> shared == 0 && recovery.getEpoch() <= epoch))
-                .limit(1)
-                .toList();
-        return !missing.isEmpty() || (!rest.isEmpty() && missedIt.test(rest.getFirst()))
-                ? Stream.of(other, missing, rest).flatMap(List::stream).toList()
-                : forks;
     }
 
     /** Null if the sender has left it out because it last heard this server on another folder. */

@@ -12,13 +12,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.harbinger.api.ClusterVersion;
 import org.harbinger.cluster.ClusterConfig;
 import org.harbinger.cluster.Holder;
 import org.harbinger.cluster.Roster;
 import org.harbinger.cluster.Versions;
 import org.harbinger.cluster.store.ServerIdentity;
-import org.harbinger.cluster.wire.Fork;
 import org.harbinger.cluster.wire.Frame;
 import org.harbinger.cluster.wire.History;
 import org.harbinger.cluster.wire.Notice;
@@ -256,10 +254,9 @@ public final class PeerAuthenticator implements Roster {
         return true;
     }
 
-    /** None until every server repeats a notice's question. */
     private List<Holder> possibleSurvivors() {
         Knowledge known = knowledge;
-        return known == null || !versions.has(ClusterVersion.SAFER_RULES) ? List.of() : known.possibleSurvivors();
+        return known == null ? List.of() : known.possibleSurvivors();
     }
 
     private boolean sharesHistory(Holder sender, Frame frame, Notice notice) {
@@ -375,16 +372,6 @@ public final class PeerAuthenticator implements Roster {
     @Override
     public synchronized boolean isOnlyProposed() {
         return identity.isClusterProposed();
-    }
-
-    @Override
-    public void noteUnnamedRecovery(Fork recovery) {
-        histories.noteUnnamedRecovery(recovery);
-    }
-
-    @Override
-    public List<Fork> unnamedRecoveries() {
-        return identity.unnamedRecoveries();
     }
 
     @Override

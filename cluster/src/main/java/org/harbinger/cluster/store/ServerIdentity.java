@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -15,7 +14,6 @@ import org.harbinger.api.VersionRange;
 import org.harbinger.cluster.ClusterConfig;
 import org.harbinger.cluster.Holder;
 import org.harbinger.cluster.Versions;
-import org.harbinger.cluster.wire.Fork;
 import org.harbinger.cluster.wire.History;
 import org.harbinger.cluster.wire.ServerAddress;
 import org.harbinger.cluster.wire.ServerFile;
@@ -51,7 +49,6 @@ public final class ServerIdentity {
     private volatile long epoch;
     private volatile long rejoinedEpoch;
     private volatile History history;
-    private volatile List<Fork> unnamedRecoveries;
     private volatile boolean clusterIsProposed;
     private volatile boolean epochIsKnown;
     private volatile int savedVersion;
@@ -78,7 +75,6 @@ public final class ServerIdentity {
         this.epoch = stored.getEpoch();
         this.rejoinedEpoch = stored.getRejoinedEpoch();
         this.history = stored.getHistory();
-        this.unnamedRecoveries = stored.getUnnamedRecoveriesList();
         this.clusterIsProposed = stored.getClusterIsProposed();
         this.epochIsKnown = found != null;
         this.version = versionOf(found);
@@ -216,11 +212,6 @@ public final class ServerIdentity {
         return history;
     }
 
-    /** The forced recoveries of the metadata that are in no {@link #history}, oldest first. */
-    public List<Fork> unnamedRecoveries() {
-        return unnamedRecoveries;
-    }
-
     /** The cluster version that is on the disk. The folder holds nothing of a later one. */
     public int savedVersion() {
         return savedVersion;
@@ -294,13 +285,6 @@ public final class ServerIdentity {
             change();
         }
         return saved;
-    }
-
-    public synchronized void setUnnamedRecoveries(List<Fork> known) {
-        if (!known.equals(unnamedRecoveries)) {
-            unnamedRecoveries = known;
-            change();
-        }
     }
 
     public synchronized void setHistory(History reached) {
@@ -389,7 +373,6 @@ public final class ServerIdentity {
                 .setServer(config.server())
                 .setCluster(cluster)
                 .setClusterIsProposed(clusterIsProposed)
-                .addAllUnnamedRecoveries(unnamedRecoveries)
                 .setFolder(folder)
                 .setVersion(version)
                 .setEpoch(epoch)

@@ -1,30 +1,36 @@
 package org.harbinger.index.metadata;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.harbinger.cluster.Replicas;
+import org.harbinger.cluster.replica.Electorate;
 import org.harbinger.index.metadata.wire.WatchReply;
 
 /**
  * Decides which servers may go on as the cluster while the metadata has no leader. The <i>control seats</i> are the metadata voters.
  *
- * <p>A forced recovery may have gone on from any one of the {@link MetadataHolders}, and only that server need know of it. So after a
- * long stop, each of them must answer.
- * docs/internals/replication.md has the argument.
+ * <p>The cluster may have gone on from its {@link MetadataHolders}, by a forced recovery or a rescue. So after a long stop, all of
+ * them but one must answer. docs/internals/replication.md has the argument.
  *
  * @param newest the newest copy of the metadata on any server that answered
  * @param replies by server, from those that answered
  */
 public record ControlSeats(Topology newest, Map<String, WatchReply> replies) {
+    /** From this many servers on, a rescue needs the folders of two holders, so that one is left to tell of it. */
+    public static final int SERVERS_THAT_SPARE_A_HOLDER = 4;
+
     /**
      * Why the metadata must not elect a leader yet, beyond what the restart gate asks of every group.
      *
      * @param wasAway whether this server was stopped for long enough to have been written off
+     * @param isFinalized whether the cluster uses version 10. Before that, a recovery could go on from one server alone.
      */
-    public Optional<String> doubt(boolean wasAway) {
+    public Optional<String> doubt(boolean wasAway, boolean isFinalized) {
         if (newest.version() == 0) {
             return Optional.empty(); // The cluster is being created.
         }
@@ -35,7 +41,7 @@ public record ControlSeats(Topology newest, Map<String, WatchReply> replies) {
                         + ", which may know of a later membership");
             }
         }
-        return wasAway ? doubtOfHolders().or(this::doubtOfCount).or(this::doubtOfMarks) : doubtOfMarks();
+        return wasAway ? doubtOfHolders(isFinalized).or(this::doubtOfCount).or(this::doubtOfMarks) : doubtOfMarks();
     }
 
     /** Whether most of all servers have answered. It is quick to say no, which {@link #doubt} is not. */
@@ -113,7 +119,7 @@ public record ControlSeats(Topology newest, Map<String, WatchReply> replies) {
                 : Optional.empty();
     }
 
-    private Optional<String> doubtOfHolders() {
+    private Optional<String> doubtOfHolders(boolean isFinalized) {
         if (hasSeatThatStayed()) {
             return Optional.empty();
         }
@@ -126,10 +132,27 @@ public record ControlSeats(Topology newest, Map<String, WatchReply> replies) {
                 doubts.add(server.name() + ", which has lost its data");
             }
         }
-        return doubts.isEmpty()
+        return doubts.isEmpty() || (doubts.size() == 1 && isFinalized && canSpareAHolder())
                 ? Optional.empty()
                 : Optional.of("while its servers were stopped, a forced recovery may have gone on from "
                         + String.join(", or from ", doubts));
+    }
+
+    /**
+     * Whether a recovery from one holder would show on the rest. It stops the replicas of most servers and of enough voters before
+     * any takes over.
+     */
+    private boolean canSpareAHolder() {
+        int servers = newest.servers().size();
+        if (servers < SERVERS_THAT_SPARE_A_HOLDER) {
+            return false;
+        }
+        Map<String, ByteString> outlooks = new HashMap<>();
+        newest.serverNames().stream()
+                .filter(server -> !replyOf(server).getOutlook().isEmpty())
+                .forEach(server -> outlooks.put(server, replyOf(server).getOutlook()));
+        Electorate electorate = new Electorate(outlooks, replies::containsKey);
+        return electorate.hasQuorumToSpare() || 2 * (electorate.wholeReplicas().size() - 1) >= servers;
     }
 
     /**

@@ -23,16 +23,6 @@ public final class Forks {
         return Futures.parse(History.parser(), cluster.getHistory());
     }
 
-    public static List<Fork> unnamedIn(ClusterEntry cluster) {
-        return Futures.parse(History.parser(), cluster.getUnnamedRecoveries()).getForksList();
-    }
-
-    public static ClusterEntry.Builder withUnnamed(ClusterEntry cluster, List<Fork> recoveries) {
-        return cluster.toBuilder()
-                .setUnnamedRecoveries(
-                        History.newBuilder().addAllForks(recoveries).build().toByteString());
-    }
-
     /** Whether no second voter has been noted since the cluster was created, or since its metadata was last forced. */
     public static boolean lackSecondVoter(ClusterEntry cluster) {
         return cluster.getHistory().isEmpty() || endInRecovery(cluster);
@@ -72,13 +62,6 @@ public final class Forks {
                 ? inLog.toBuilder()
                 : proposed.toBuilder().removeForks(known);
         return before.addForks(fork).build().toByteString();
-    }
-
-    /** The fork that an outset would have added, had its cluster version allowed that. */
-    static Fork unnamed(ByteString inOutset, Topology revived, long epoch) {
-        return Futures.parse(History.parser(), complete(inOutset, revived, epoch))
-                .getForksList()
-                .getLast();
     }
 
     /**

@@ -14,7 +14,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Refusal;
 import org.harbinger.cluster.Cluster;
 import org.harbinger.cluster.Replicas;
@@ -115,8 +114,7 @@ public final class MetadataCache {
     public StateMachine newMachine() {
         return new MetadataMachine(
                 applied -> adopt(applied.since(topology.version())),
-                () -> ledSinceNanos = host.clock().monotonicNanos(),
-                roster::noteUnnamedRecovery);
+                () -> ledSinceNanos = host.clock().monotonicNanos());
     }
 
     /** When this server last became the metadata leader. */
@@ -215,9 +213,8 @@ public final class MetadataCache {
             return CompletableFuture.completedFuture(seen);
         }
         Change.Builder change = Change.newBuilder();
-        boolean listsHolders = rpc.versions().has(ClusterVersion.SAFER_RULES);
         entries.stream()
-                .map(entry -> listsHolders ? MetadataHolders.note(entry, seen) : entry)
+                .map(entry -> MetadataHolders.note(entry, seen))
                 .forEach(entry -> change.addEntries(entry.toBuilder().setVersion(seen.versionOf(entry))));
         return replicas.submit(Topology.METADATA_GROUP, hints(), change.build().toByteString(), SUBMIT_TIMEOUT)
                 .thenCompose(result -> Futures.parse(ChangeResult.parser(), result)

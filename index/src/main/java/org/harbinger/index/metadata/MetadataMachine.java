@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.harbinger.cluster.StateMachine;
-import org.harbinger.cluster.wire.Fork;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.metadata.wire.Change;
 import org.harbinger.index.metadata.wire.ChangeResult;
@@ -24,13 +23,11 @@ final class MetadataMachine implements StateMachine {
 
     private final Consumer<Topology> onChange;
     private final Runnable onLead;
-    private final Consumer<Fork> onUnnamedRecovery;
     private Topology topology = Topology.EMPTY;
 
-    MetadataMachine(Consumer<Topology> onChange, Runnable onLead, Consumer<Fork> onUnnamedRecovery) {
+    MetadataMachine(Consumer<Topology> onChange, Runnable onLead) {
         this.onChange = onChange;
         this.onLead = onLead;
-        this.onUnnamedRecovery = onUnnamedRecovery;
     }
 
     Topology topology() {
@@ -47,13 +44,7 @@ final class MetadataMachine implements StateMachine {
             Topology newest = topology.with(change.getRecovered());
             List<Entry> entries = new ArrayList<>(newest.since(0).getEntriesList());
             if (change.hasOutset()) {
-                List<Entry> outset = Recoveries.outsetOfMetadata(newest, change.getOutset());
-                entries.addAll(outset);
-                ByteString unnamed = change.getOutset().getUnnamedHistory();
-                if (!unnamed.isEmpty()) {
-                    onUnnamedRecovery.accept(Forks.unnamed(
-                            unnamed, newest, outset.getFirst().getCluster().getEpoch()));
-                }
+                entries.addAll(Recoveries.outsetOfMetadata(newest, change.getOutset()));
             }
             write(entries, newest.version() + RECOVERY_LEAP);
         } else if (applies) {

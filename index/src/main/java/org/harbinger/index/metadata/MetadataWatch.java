@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
-import org.harbinger.api.ClusterVersion;
 import org.harbinger.cluster.Cluster;
 import org.harbinger.cluster.Group;
 import org.harbinger.cluster.Holder;
@@ -152,27 +151,26 @@ public final class MetadataWatch {
                 : replica.status().voters();
     }
 
+    private ByteString outlook() {
+        Group replica = replicas.local(Topology.METADATA_GROUP);
+        return replica == null ? ByteString.EMPTY : replica.status().outlook();
+    }
+
     Roster.Outsiders outsiders() {
         return roster.outsiders();
     }
 
     public Roster.Knowledge knowledge() {
-        return new OwnKnowledge(self.name(), metadata, this, replicas);
+        return new OwnKnowledge(self.name(), metadata, this);
     }
 
     /** Adds this server's history to an outset, continued by a recovery of the metadata from {@code survivors}. */
     public Outset.Builder withHistory(Outset outset, long randomId, List<Holder> survivors, boolean byCredentials) {
-        if (rpc.versions().spoken().newest() < ClusterVersion.SAFER_RULES.number()) {
-            return outset.toBuilder(); // It stands in for an earlier release.
-        }
         Forcing.Builder forcing = Forcing.newBuilder()
                 .addAllLostServers(outset.getLostServersList())
                 .addAllKnownVoters(metadata.topology().membersOf(Topology.METADATA_GROUP))
                 .setByCredentials(byCredentials);
-        ByteString history = Forks.withRecovery(roster.history(), randomId, forcing, survivors);
-        return rpc.versions().has(ClusterVersion.SAFER_RULES)
-                ? outset.toBuilder().setHistory(history)
-                : outset.toBuilder().setUnnamedHistory(history);
+        return outset.toBuilder().setHistory(Forks.withRecovery(roster.history(), randomId, forcing, survivors));
     }
 
     /** Whether this server's mark shows that it has seen no second voter since the recovery that its folder ends in. */
@@ -368,6 +366,7 @@ public final class MetadataWatch {
                     .setWasAway(absence.isLong())
                     .setEpoch(roster.epoch())
                     .setMarkedGeneration(markedGeneration())
+                    .setOutlook(outlook())
                     .build()
                     .toByteString();
         });

@@ -3,13 +3,11 @@ package org.harbinger.index.metadata;
 import java.util.Comparator;
 import java.util.List;
 import org.harbinger.cluster.Holder;
-import org.harbinger.cluster.Replicas;
 import org.harbinger.cluster.Roster;
 import org.harbinger.cluster.wire.Fork;
 
 /** Tells the replication layer what this server's own metadata says, so that it can judge the servers that call. */
-record OwnKnowledge(String self, MetadataCache metadata, MetadataWatch watch, Replicas replicas)
-        implements Roster.Knowledge {
+record OwnKnowledge(String self, MetadataCache metadata, MetadataWatch watch) implements Roster.Knowledge {
     @Override
     public boolean votesAlone() {
         List<String> voters = watch.soundVoters();
@@ -37,11 +35,6 @@ record OwnKnowledge(String self, MetadataCache metadata, MetadataWatch watch, Re
     @Override
     public boolean lacksMetadata() {
         return metadata.topology().version() == 0;
-    }
-
-    @Override
-    public boolean holdsReplicas() {
-        return !replicas.groups().isEmpty();
     }
 
     @Override

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import org.harbinger.api.ClusterVersion;
 import org.harbinger.cluster.Group;
 import org.harbinger.cluster.GroupStatus;
 import org.harbinger.cluster.Replicas;
@@ -96,9 +97,10 @@ public final class MetadataWitnesses implements Witnesses {
         // After a long absence every server gets its time to answer, since any may know of a recovery.
         boolean mayHurry = !absence.isLong() && known(this::neverJoined).isEmpty();
         return consult(mayHurry).thenApply(seats -> {
-            seats.doubt(absence.isLong()).ifPresent(why -> {
-                throw new Doubt(why);
-            });
+            seats.doubt(absence.isLong(), rpc.versions().has(ClusterVersion.RELEASE_0_5))
+                    .ifPresent(why -> {
+                        throw new Doubt(why);
+                    });
             return known(name -> seats.replies().containsKey(name) || !neverJoined(name));
         });
     }
@@ -141,7 +143,7 @@ public final class MetadataWitnesses implements Witnesses {
                             ControlSeats seats = new ControlSeats(metadata.topology(), replies);
                             if (!enough.isDone()
                                     && seats.heardMost()
-                                    && seats.doubt(false).isEmpty()
+                                    && seats.doubt(false, false).isEmpty()
                                     && !(counts && seats.mayAllHaveMissedRecovery())) {
                                 enough.complete(null);
                             }

@@ -19,6 +19,7 @@ import org.harbinger.index.IndexNode;
 import org.harbinger.index.NodeConfig;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.RetryDeadline;
+import org.harbinger.index.metadata.ControlSeats;
 import org.harbinger.index.metadata.MetadataHolders;
 import org.harbinger.index.metadata.Server;
 import org.harbinger.index.metadata.Topology;
@@ -41,9 +42,6 @@ public final class Rescue {
 
     private static final String NO_METADATA =
             "no replica of the metadata is left in these folders; create a cluster and restore a backup";
-
-    /** From this size on, a cluster that restarts goes on beside one absent holder of the metadata. */
-    private static final int SPARES_A_HOLDER = 4;
 
     /** A copy whose cache of the metadata is damaged has to apply its replica first. */
     private static final long METADATA_NANOS = Duration.ofSeconds(10).toNanos();
@@ -177,7 +175,7 @@ public final class Rescue {
         long size = latest.serverNames().stream()
                 .filter(name -> found.server(name) != null || !copies.containsKey(name))
                 .count();
-        int needed = size < SPARES_A_HOLDER ? 1 : 2;
+        int needed = size < ControlSeats.SERVERS_THAT_SPARE_A_HOLDER ? 1 : 2;
         if (given.size() < needed) {
             throw new Refusal(
                     Refusal.Code.CONFLICT,

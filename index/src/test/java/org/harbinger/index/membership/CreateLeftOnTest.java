@@ -80,12 +80,15 @@ class CreateLeftOnTest {
         assertThat(keptOn("s1")).isEqualTo(120);
     }
 
-    /** They cannot know that no recovery went on from the disk that is lost. */
+    /** Two cannot know that no recovery went on from the disk that is lost. */
     private void startTheOthers() {
         others.forEach(cluster::start);
         cluster.runSeconds(5);
-        MetadataWaits.assertWaitsFor(cluster.await(cluster.node("s1").admin().status()), "gone on from s0");
-        MetadataWaits.goOn(cluster, cluster.node("s1"));
+        if (others.size() == 2) {
+            MetadataWaits.assertWaitsFor(
+                    cluster.await(cluster.node("s1").admin().status()), "gone on from s0");
+            MetadataWaits.goOn(cluster, cluster.node("s1"));
+        }
     }
 
     private long keptOn(String server) {

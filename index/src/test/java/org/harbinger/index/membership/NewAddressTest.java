@@ -34,14 +34,13 @@ class NewAddressTest {
         IndexNode.start(
                 cluster.sim.addMachine("replacement", Role.SERVER, 2).boot(),
                 new NodeConfig("s1", "elsewhere:1", "", "", Map.of("s0", "s0:1")));
-        if (servers >= 3) {
-            // It has joined once they can see that it is empty. They cannot see that no recovery went on from the
-            // first.
+        if (servers == 3) {
+            // It has joined once they can see that it is empty. Two cannot rule out a recovery from the first.
             cluster.runSeconds(60);
             MetadataWaits.assertWaitsFor(cluster, "s1, which has lost its data");
             MetadataWaits.goOn(cluster);
         }
-        cluster.runSeconds(servers >= 3 ? 500 : 600);
+        cluster.runSeconds(servers == 3 ? 500 : 600);
 
         ClusterStatus status = cluster.status();
         assertThat(status.problems()).as("10 minutes after s1 was replaced").isEmpty();

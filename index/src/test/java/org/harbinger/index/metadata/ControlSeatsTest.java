@@ -10,22 +10,32 @@ import java.util.stream.Stream;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.MetadataWaits;
 import org.harbinger.index.TestCluster;
-import org.harbinger.knownbugs.KnownBug;
 import org.harbinger.sim.NetworkConditions;
 import org.harbinger.sim.SimDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** After a power cut, the metadata's own voters decide whether the cluster can go on. Beside a dead one, that takes the operator's word. */
+/** After a power cut, the metadata's own voters decide whether the cluster can go on. Beside two dead ones, that takes the operator's word. */
 class ControlSeatsTest {
     private TestCluster cluster;
     private List<Sensor> sensors;
 
-    @ParameterizedTest(name = "{1} of {0} servers dead for {2} s")
-    @CsvSource({"4,1,0", "4,1,60", "5,1,0", "5,1,10", "5,1,60", "5,2,10", "5,2,60", "8,2,10", "8,2,60"})
-    void shouldGoOnAtTheOperatorsWordAfterAPowerCutBesideDeadSeats(int servers, int dead, int seconds) {
-        create(servers);
+    @ParameterizedTest(name = "{1} of {0} servers dead for {2} s, at version {3}")
+    @CsvSource({
+        "4,1,0,9",
+        "4,1,60,9",
+        "5,1,0,9",
+        "5,1,10,9",
+        "5,1,60,9",
+        "5,2,10,10",
+        "5,2,60,10",
+        "8,2,10,10",
+        "8,2,60,10"
+    })
+    void shouldGoOnAtTheOperatorsWordAfterAPowerCutBesideDeadSeats(int servers, int dead, int seconds, int version) {
+        start(TestCluster.upgradedFrom(version, 1, servers));
         List<String> gone = seats().subList(0, dead);
         gone.forEach(seat -> cluster.machine(seat).losePower());
         cluster.runSeconds(seconds);
@@ -37,16 +47,61 @@ class ControlSeatsTest {
         cluster.assertHolds(sensors);
     }
 
-    @Test
-    @KnownBug(
-            value = "the same disks and messages follow a recovery from the server that seems dead",
-            failsWith = "the map cannot be read to confirm the membership")
-    void shouldGoOnByItselfAfterAPowerCutBesideADeadSeat() {
-        create(5);
+    /** No server has a mark, as under Helm. */
+    @ParameterizedTest(name = "one of {0} servers dead for {1} s")
+    @CsvSource({"4,0", "4,10", "4,60", "5,0", "5,10", "5,60", "8,0", "8,10", "8,60"})
+    void shouldGoOnByItselfAfterAPowerCutBesideADeadSeatAndSpendNoBudget(int servers, int seconds) {
+        create(servers);
         cluster.machine(seats().getFirst()).losePower();
+        cluster.runSeconds(seconds);
+        List<String> rest = cluster.running();
+        rest.forEach(server -> cluster.machine(server).losePower());
+        cluster.marks.clear();
+
+        startAfter(cluster, rest, 120);
+
+        assertWholeWithAllItsBudget();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4, 5})
+    void shouldGoOnByItselfAfterAPowerCutThatCostsADiskAndItsMark(int servers) {
+        create(servers);
+        List<String> all = cluster.running();
+        all.forEach(server -> cluster.machine(server).losePower());
+        cluster.machine(all.getLast()).disk().wipe();
+        cluster.marks.clear();
+
+        startAfter(cluster, all, 120);
+
+        assertWholeWithAllItsBudget();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4, 5})
+    void shouldGoOnByItselfAfterALongPauseOfAllBesideADeadSeat(int servers) {
+        create(servers);
+        cluster.machine(seats().getFirst()).losePower();
+        List<String> rest = cluster.running();
+        rest.forEach(server -> cluster.machine(server).pause());
+        cluster.runSeconds(120);
+
+        rest.forEach(server -> cluster.machine(server).resume());
+        cluster.runSeconds(20);
+
+        assertWholeWithAllItsBudget();
+    }
+
+    @Test
+    void shouldWaitForAVoterOfThreeAmongFiveServers() {
+        start(TestCluster.withThreeCopies(1, 5));
+        String dead = seats().getFirst();
+        cluster.machine(dead).losePower();
 
         powerCut(cluster, cluster.running(), 120);
 
+        assertThat(cluster.status().groups().getFirst().leader()).isEmpty();
+        startAfter(cluster, List.of(dead), 0);
         cluster.assertHolds(sensors);
     }
 
@@ -61,10 +116,7 @@ class ControlSeatsTest {
         startAfter(cluster, all, 120);
 
         cluster.settle();
-        cluster.assertHolds(sensors);
-        sensors.forEach(cluster::demand);
-        cluster.runSeconds(2);
-        assertThat(cluster.transmissions).hasSameSizeAs(sensors);
+        assertWholeWithAllItsBudget();
     }
 
     @Test
@@ -96,7 +148,6 @@ class ControlSeatsTest {
 
         powerCut(cluster, cluster.running(), 120);
 
-        MetadataWaits.goOn(cluster);
         cluster.assertHolds(sensors);
     }
 
@@ -185,8 +236,19 @@ class ControlSeatsTest {
         cluster.assertHolds(all);
     }
 
+    private void assertWholeWithAllItsBudget() {
+        cluster.assertHolds(sensors);
+        sensors.forEach(cluster::demand);
+        cluster.runSeconds(2);
+        assertThat(cluster.transmissions).hasSameSizeAs(sensors);
+    }
+
     private void create(int servers) {
-        cluster = new TestCluster(1, servers);
+        start(new TestCluster(1, servers));
+    }
+
+    private void start(TestCluster created) {
+        cluster = created;
         sensors = cluster.register(20);
         cluster.runSeconds(10);
         cluster.settle();

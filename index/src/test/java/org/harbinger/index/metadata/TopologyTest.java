@@ -26,7 +26,7 @@ class TopologyTest {
     @Property(tries = 50, seed = "3")
     void shouldBringACacheUpToDateFromDeltasThatAreSkippedOrLate(@ForAll long seed) {
         Random random = new Random(seed);
-        MetadataMachine metadata = new MetadataMachine(_ -> {}, () -> {}, _ -> {});
+        MetadataMachine metadata = new MetadataMachine(_ -> {}, () -> {});
         Topology cache = Topology.EMPTY;
         Delta late = Delta.getDefaultInstance();
         for (int step = 0; step < 60; step++) {
@@ -50,7 +50,7 @@ class TopologyTest {
     @Property(tries = 50, seed = "4")
     void shouldKnowTheSameGroupsFromPatchesAsFromTheWholeMap(@ForAll long seed) {
         Random random = new Random(seed);
-        MetadataMachine metadata = new MetadataMachine(_ -> {}, () -> {}, _ -> {});
+        MetadataMachine metadata = new MetadataMachine(_ -> {}, () -> {});
         for (int step = 0; step < 60; step++) {
             int id = 2 + random.nextInt(12);
             GroupEntry.Builder group = GroupEntry.newBuilder().setId(id).addMembers("s" + step);
@@ -77,7 +77,7 @@ class TopologyTest {
 
     @Test
     void shouldSendOnlyWhatChangedAndIgnoreALateCopyOfAChange() {
-        MetadataMachine metadata = new MetadataMachine(_ -> {}, () -> {}, _ -> {});
+        MetadataMachine metadata = new MetadataMachine(_ -> {}, () -> {});
         write(metadata, gateway("a", 1), 0);
         write(metadata, gateway("b", 1), 0);
         write(metadata, gateway("a", 2), 1);
@@ -92,7 +92,7 @@ class TopologyTest {
 
     @Test
     void shouldLoadASavedMapAndDiscardADamagedOne() throws IOException {
-        MetadataMachine metadata = new MetadataMachine(_ -> {}, () -> {}, _ -> {});
+        MetadataMachine metadata = new MetadataMachine(_ -> {}, () -> {});
         write(metadata, gateway("a", 1), 0);
         Simulation sim = new Simulation(1);
         Machine machine = sim.addMachine("s0", Role.SERVER, 1);

@@ -16,9 +16,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Servers that a recovery has left behind start or wake again. Only an earlier release can have left most of them behind. */
+/** Servers that a recovery has left behind start or wake again. Only an earlier release can have left most of them behind, so they use version 9. */
 class LeftBehindTest {
-    private final TestCluster cluster = new TestCluster(1, 5);
+    private final TestCluster cluster = TestCluster.upgradedFrom(9, 1, 5);
     private final List<Sensor> sensors = cluster.register(20);
 
     @Test

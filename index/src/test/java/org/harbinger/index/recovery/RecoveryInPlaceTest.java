@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Sensor;
@@ -42,6 +41,8 @@ class RecoveryInPlaceTest {
         FINISHED
     }
 
+    record Size(int voters, int servers) {}
+
     private static final ApiKey KEY = new ApiKey("app", "secret", 5);
 
     private final Map<String, SimDisk.Image> before = new HashMap<>();
@@ -53,15 +54,14 @@ class RecoveryInPlaceTest {
     private List<String> survivingVoters;
 
     static Stream<Arguments> everyStep() {
-        return IntStream.rangeClosed(2, 5)
-                .boxed()
-                .flatMap(voters -> Stream.of(Step.values()).map(step -> Arguments.of(voters, step)));
+        return Stream.of(new Size(2, 3), new Size(3, 3), new Size(3, 4), new Size(4, 5), new Size(5, 5))
+                .flatMap(size -> Stream.of(Step.values()).map(step -> Arguments.of(size, step)));
     }
 
-    @ParameterizedTest(name = "{0} voters, {1}")
+    @ParameterizedTest(name = "{0}, {1}")
     @MethodSource("everyStep")
-    void shouldBeFinishedByAnotherRunAfterACrash(int voters, Step step) {
-        recoverUntil(voters, step);
+    void shouldBeFinishedByAnotherRunAfterACrash(Size size, Step step) {
+        recoverUntil(size, step);
 
         startAfter(cluster, survivors, 60);
         cluster.await(cluster.admin().forceRecovery(lost));
@@ -71,10 +71,10 @@ class RecoveryInPlaceTest {
         assertHeals();
     }
 
-    @ParameterizedTest(name = "{0} voters, {1}")
+    @ParameterizedTest(name = "{0}, {1}")
     @MethodSource("everyStep")
-    void shouldLoseNoWriteIfTheLostServersReturnWhileTheNewLeaderIsAway(int voters, Step step) {
-        String leader = recoverUntil(voters, step);
+    void shouldLoseNoWriteIfTheLostServersReturnWhileTheNewLeaderIsAway(Size size, Step step) {
+        String leader = recoverUntil(size, step);
 
         startAfter(cluster, lost, 60);
         startAfter(cluster, allBut(survivors, leader), 0);
@@ -87,10 +87,10 @@ class RecoveryInPlaceTest {
     }
 
     /** The lost servers and the copy are most of the cluster. Then the other survivors start, one at a time. */
-    @ParameterizedTest(name = "{0} voters, {1}")
+    @ParameterizedTest(name = "{0}, {1}")
     @MethodSource("everyStep")
-    void shouldLoseNoWriteIfTheLostServersReturnBesideASurvivorOnAnOldCopy(int voters, Step step) {
-        String leader = recoverUntil(voters, step);
+    void shouldLoseNoWriteIfTheLostServersReturnBesideASurvivorOnAnOldCopy(Size size, Step step) {
+        String leader = recoverUntil(size, step);
         String copy = survivingVoters.size() == 1
                 ? leader
                 : allBut(survivingVoters, leader).getFirst();
@@ -111,7 +111,7 @@ class RecoveryInPlaceTest {
     @ParameterizedTest
     @EnumSource(names = {"TAKEN_OVER", "FINISHED"})
     void shouldLeaveTheKeysOffUntilTheyAreConfirmed(Step step) {
-        recoverUntil(3, step);
+        recoverUntil(new Size(3, 3), step);
 
         startAfter(cluster, survivors, 60);
         cluster.await(cluster.admin().forceRecovery(step == Step.FINISHED ? List.of() : lost));
@@ -122,7 +122,7 @@ class RecoveryInPlaceTest {
     /** The replacement joins as soon as the metadata has a leader, and the survivors are then only half of the servers. */
     @Test
     void shouldFinishBesideAReplacementThatWaitsToJoin() {
-        lose(3);
+        lose(new Size(3, 3));
         startAfter(cluster, List.of("s3"), 0);
 
         cluster.await(cluster.admin().forceRecovery(lost));
@@ -131,8 +131,8 @@ class RecoveryInPlaceTest {
     }
 
     /** Cuts the power of all at that step. Gives the server that has taken over, or else the first that has stopped. */
-    private String recoverUntil(int voters, Step step) {
-        lose(voters);
+    private String recoverUntil(Size size, Step step) {
+        lose(size);
         survivors.forEach(
                 server -> before.put(server, cluster.machine(server).disk().copy()));
         CompletableFuture<?> recovery = cluster.admin().forceRecovery(lost);
@@ -173,9 +173,10 @@ class RecoveryInPlaceTest {
         };
     }
 
-    /** With an even number of voters, the last server has just been dropped from every group, and is back. */
-    private void lose(int voters) {
-        int servers = voters <= 3 ? 3 : 5;
+    /** With fewer voters than servers, the last server has just been dropped from every group, and is back. */
+    private void lose(Size size) {
+        int voters = size.voters();
+        int servers = size.servers();
         cluster = new TestCluster(1, servers);
         acknowledged.addAll(cluster.register(20));
         cluster.await(cluster.admin().putKey(KEY));
@@ -185,9 +186,9 @@ class RecoveryInPlaceTest {
         all.subList(voters, servers).forEach(server -> cluster.machine(server).losePower());
         cluster.runSeconds(8);
         assertThat(metadataOn("s0").status().voters()).hasSize(voters);
-        lost = all.subList(0, servers / 2);
-        survivors = all.subList(servers / 2, servers);
-        survivingVoters = all.subList(servers / 2, voters);
+        lost = all.subList(0, (servers - 1) / 2);
+        survivors = all.subList((servers - 1) / 2, servers);
+        survivingVoters = all.subList((servers - 1) / 2, voters);
         cluster.running().forEach(server -> cluster.machine(server).losePower());
         startAfter(cluster, survivors, 0);
     }

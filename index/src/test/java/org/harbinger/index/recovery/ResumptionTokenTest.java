@@ -8,8 +8,9 @@ import org.harbinger.index.TestCluster;
 import org.harbinger.index.TokenHolder;
 import org.junit.jupiter.api.Test;
 
+/** Until the upgrade is finalized, a power cut beside one dead server needs the operator. */
 class ResumptionTokenTest {
-    private final TestCluster cluster = new TestCluster(1, 5);
+    private final TestCluster cluster = TestCluster.upgradedFrom(9, 1, 5);
 
     @Test
     void shouldNotEndTheWaitAfterAPowerCutForAReplacedToken() {

@@ -30,7 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ReturningLostServerTest {
     private static final List<String> LOST = List.of("s0", "s1");
 
-    private final TestCluster cluster = new TestCluster(1, 3);
+    private final TestCluster cluster = TestCluster.upgradedFrom(9, 1, 3);
     private final List<Sensor> sensors = new ArrayList<>(cluster.register(120));
     private List<String> lost = LOST;
     private TokenHolder writer = TokenHolder.FIRST;

@@ -39,6 +39,8 @@ class RescueTest {
     enum Mistake {
         THEY_STAY_AWAY,
         THEY_START,
+        ONE_STARTS_ON_AN_OLDER_COPY,
+        ONE_STARTS_EMPTY_WITHOUT_A_MARK,
         THEY_START_WITHOUT_MARKS,
         ONE_STARTS_WITHOUT_A_MARK,
         ONE_STARTS_EMPTY,
@@ -99,12 +101,20 @@ class RescueTest {
         Rescues.rescue(cluster, rescued);
         List<String> starting = switch (mistake) {
             case THEY_STAY_AWAY -> all.subList(0, 3);
-            case ONE_STARTS_EMPTY, ONE_STARTS_WITHOUT_A_MARK -> all.subList(0, 4);
+            case ONE_STARTS_EMPTY,
+                    ONE_STARTS_WITHOUT_A_MARK,
+                    ONE_STARTS_ON_AN_OLDER_COPY,
+                    ONE_STARTS_EMPTY_WITHOUT_A_MARK -> all.subList(0, 4);
             default -> all;
         };
         switch (mistake) {
             case THEY_START_WITHOUT_MARKS, ONE_STARTS_WITHOUT_A_MARK -> cluster.marks.clear();
             case ONE_STARTS_EMPTY -> cluster.machine("s3").disk().wipe();
+            case ONE_STARTS_ON_AN_OLDER_COPY -> cluster.machine("s3").disk().restore(older.getFirst());
+            case ONE_STARTS_EMPTY_WITHOUT_A_MARK -> {
+                cluster.machine("s3").disk().wipe();
+                cluster.marks.clear();
+            }
             case THEY_START_ON_OLDER_COPIES -> {
                 cluster.machine("s3").disk().restore(older.getFirst());
                 cluster.machine("s4").disk().restore(older.getLast());

@@ -14,7 +14,6 @@ import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.forecast.Fitter;
 import org.harbinger.core.forecast.History;
-import org.harbinger.index.MetadataWaits;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.directory.Registry.ModelUpload;
 import org.harbinger.index.metadata.Topology;
@@ -159,7 +158,6 @@ class WrongClockAtStartTest {
         List.of("s1", "s2").forEach(server -> cluster.machine(server).clock().jump(Duration.ofMinutes(2)));
         List.of("s0", "s1", "s2", "s3").forEach(cluster::start);
         cluster.runSeconds(70);
-        MetadataWaits.goOn(cluster);
         cluster.runSeconds(5);
         assertThat(cluster.demand(dock).rows().label(0)).isEqualTo(Label.VERIFIED_MATCH);
         cluster.runSeconds(3);

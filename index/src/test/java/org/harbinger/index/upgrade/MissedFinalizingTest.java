@@ -3,262 +3,110 @@ package org.harbinger.index.upgrade;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Gateway;
-import org.harbinger.api.VersionRange;
 import org.harbinger.cluster.Group;
 import org.harbinger.index.Minorities;
 import org.harbinger.index.Site;
 import org.harbinger.index.Site.Box;
-import org.harbinger.index.TestCluster;
-import org.harbinger.knownbugs.KnownBug;
+import org.harbinger.sim.SimDisk;
+import org.harbinger.sim.Simulation;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A recovery from a server that was away when the cluster began to name its history. */
+/**
+ * A folder of 0.3.0 missed the moment at which its cluster began to name its history. This release refuses to recover from it. If
+ * an earlier one did, neither side discards anything, and the operator may keep either.
+ */
 class MissedFinalizingTest {
-    private static final int BEFORE = ClusterVersion.SAFER_RULES.number() - 1;
+    private static final Gateway ON_THE_OTHERS = Gateway.pushOnly("on-the-others");
+    private static final Gateway ON_THE_SURVIVOR = Gateway.pushOnly("on-the-survivor");
 
-    /** It stands in for 0.4.0, which could run beside 0.3.0, and whose folders may show that. */
-    private static final VersionRange NEXT = new VersionRange(BEFORE, ClusterVersion.SPOKEN.newest());
-
-    private final Site site = new Site(1, 3, new VersionRange(BEFORE, BEFORE));
-    private final List<Box> others = List.copyOf(site.boxes.subList(0, 2));
-    private final Box away = site.boxes.getLast();
+    private final Site site = new Site(new Simulation(1, ReleasedFolders.AFTER_THE_SAMPLES_MILLIS));
+    private List<Box> all;
+    private List<Box> others;
+    private Box away;
 
     @BeforeEach
-    void upgradeAndLoseOneServer() {
-        for (Box box : site.boxes) {
-            box.speaks = NEXT;
-            start(box);
-        }
+    void upgradeAllButOneFolder() throws IOException {
+        all = ReleasedFolders.unpack(site, "6146ec24", 21_400);
+        others = all.subList(0, 2);
+        away = all.getLast();
+        SimDisk.Image beforeTheUpgrade = away.machine.disk().copy();
+        start(all);
         away.machine.losePower();
+        away.machine.disk().restore(beforeTheUpgrade);
         site.runSeconds(40);
-    }
-
-    private void finalizeUpgrade() {
-        site.await(others.getFirst().node.upgrade().finalizeUpgrade());
-        site.runSeconds(5);
-    }
-
-    @Test
-    void shouldWriteTheLostServersOff() {
-        finalizeUpgrade();
-        others.forEach(box -> box.machine.pause());
-        recover();
-        away.register(5);
-        site.runSeconds(5);
-
-        others.forEach(this::start);
-        site.runSeconds(60);
-
-        assertThat(site.saved).hasSize(105);
-        assertWhole(site.boxes);
-        assertThat(away.status().problems()).isEmpty();
+        site.await(others.getFirst().node.admin().putGateways(List.of(ON_THE_OTHERS)));
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void shouldDiscardNothingIfTheTokenHasBeenReplacedSince(boolean finalizesFirst) {
-        if (finalizesFirst) {
-            finalizeUpgrade();
-        }
-        site.await(others.getFirst().node.admin().setOperatorTokenHash("real"));
-        finalizeUpgrade();
-        others.getFirst().register(5);
-        site.runSeconds(5);
-        others.forEach(box -> box.machine.pause());
-        recover();
+    void shouldKeepWhatTheOthersSaved(boolean reboots) {
+        recoverAndMeet(reboots);
 
-        others.forEach(box -> box.machine.resume());
-        site.runSeconds(30);
-
-        assertThat(others.getFirst().status().problems().getFirst().what()).contains("two histories");
         away.machine.losePower();
         site.runSeconds(30);
         site.await(others.getFirst().node.admin().forceRecovery(List.of()));
-        site.runSeconds(10);
-        assertThat(site.saved).hasSize(105);
-        assertWhole(others);
+        empty(List.of(away));
+
+        assertAllHave(ON_THE_OTHERS, ON_THE_SURVIVOR);
     }
 
-    @Test
-    void shouldWriteThemOffAfterTheSurvivorHasFinalizedTooAndBeenReplaced() {
-        finalizeUpgrade();
-        others.forEach(box -> box.machine.pause());
-        recover();
-        List<Box> added = Stream.of("s3", "s4", "s5").map(site::add).toList();
-        added.forEach(this::start);
-        site.runSeconds(60);
-        site.await(away.node.upgrade().finalizeUpgrade());
-        away.register(5);
-        site.runSeconds(10);
-        away.machine.losePower();
-        site.runSeconds(40);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldKeepWhatTheSurvivorSaved(boolean reboots) {
+        recoverAndMeet(reboots);
 
-        others.forEach(box -> box.machine.resume());
-        site.runSeconds(60);
+        empty(others);
 
-        assertThat(site.saved).hasSize(105);
-        assertWhole(added);
-        assertWhole(others);
+        assertAllHave(ON_THE_SURVIVOR, ON_THE_OTHERS);
     }
 
-    @Test
-    void shouldWinOverANewServerThatJoinedALostOneFirst() {
-        finalizeUpgrade();
-        others.forEach(box -> box.machine.losePower());
-        recover();
-        away.register(5);
-        site.runSeconds(5);
-        away.machine.pause();
-        start(others.getFirst());
-        Box added = site.add("s3");
-        start(added);
-
-        away.machine.resume();
-        site.runSeconds(60);
-
-        assertThat(site.saved).hasSize(105);
-        assertWhole(List.of(away, added, others.getFirst()));
-    }
-
-    @Test
-    void shouldServeOnBesideARecoveryWithAReplacedToken() {
-        site.await(others.getFirst().node.admin().setOperatorTokenHash("real"));
-        finalizeUpgrade();
-        others.getFirst().register(5);
-        site.runSeconds(5);
-        site.sim.network().isolate(away.machine);
-        recover();
-
-        site.sim.network().heal();
+    private void recoverAndMeet(boolean reboots) {
+        others.forEach(box -> {
+            if (reboots) {
+                box.machine.losePower();
+            } else {
+                box.machine.pause();
+            }
+        });
+        start(List.of(away));
+        Minorities.recoverAsEarlierRelease(site.sim, away.node, List.of("s1", "s2"), "recovered");
+        site.await(away.node.admin().putGateways(List.of(ON_THE_SURVIVOR)));
+        if (reboots) {
+            start(others);
+        } else {
+            others.forEach(box -> box.machine.resume());
+        }
         site.runSeconds(30);
 
-        assertThat(site.saved).hasSize(105);
-        assertWhole(others);
-        assertThat(away.node.groups()).noneMatch(Group::isLeading);
+        assertThat(others.getFirst().status().problems().getFirst().what()).contains("two histories");
+        assertThat(others.stream().flatMap(box -> box.node.groups().stream()))
+                .isNotEmpty()
+                .noneMatch(Group::isLeading);
     }
 
-    @Test
-    void shouldWriteThemOffIfTheSurvivorDiedWithTheVersionAndBeforeTheFork() {
-        start(away);
+    private void empty(List<Box> boxes) {
+        boxes.forEach(box -> box.machine.losePower());
+        boxes.forEach(box -> box.machine.disk().wipe());
+        start(boxes);
         site.runSeconds(60);
-        var _ = others.getFirst().node.upgrade().finalizeUpgrade();
-        site.sim.runUntil(() -> away.node.versions().has(ClusterVersion.SAFER_RULES), Duration.ofSeconds(10));
-        away.machine.crash();
-        assertThat(away.node.topology().cluster().getHistory()).isEmpty();
-        site.runSeconds(40);
-        others.forEach(box -> box.machine.pause());
-        recover();
-        assertThat(away.node.versions().has(ClusterVersion.SAFER_RULES)).isTrue();
-        away.register(5);
-        site.runSeconds(5);
-
-        others.forEach(this::start);
-        site.runSeconds(60);
-
-        assertThat(site.saved).hasSize(105);
-        assertWhole(site.boxes);
-        assertThat(away.status().problems()).isEmpty();
     }
 
-    @Test
-    void shouldLeaveItsDataToAServerThatWasNotNamedAsLost() {
-        Box unnamed = site.add("s3");
-        start(unnamed);
-        site.runSeconds(60);
-        finalizeUpgrade();
-        int replicas = unnamed.node.groups().size();
-        assertThat(replicas).isPositive();
-        Stream.concat(others.stream(), Stream.of(unnamed)).forEach(box -> box.machine.losePower());
-        recover();
-
-        start(unnamed);
-        site.runSeconds(60);
-
-        assertThat(unnamed.node.topology().operatorTokenHash()).isEqualTo("hash");
-        assertThat(unnamed.node.groups()).hasSize(replicas);
-        assertThat(unnamed.search().complete()).isFalse();
-        assertWhole(List.of(away));
+    private void start(List<Box> boxes) {
+        boxes.forEach(box -> box.start(Site.seedsOf(all)));
+        site.runSeconds(20);
     }
 
-    @Test
-    @KnownBug(
-            value =
-                    "0.3.0 keeps no record of what its recovery rested on: journal/bugs/recovery-after-missed-finalize.md",
-            failsWith = "^.s0. Expecting value to be true")
-    void shouldWriteThemOffAfterARecoveryByTheEarlierRelease() {
-        finalizeUpgrade();
-        others.forEach(box -> box.machine.pause());
-        away.speaks = new VersionRange(BEFORE, BEFORE);
-        recover();
-        away.speaks = NEXT;
-        start(away);
-
-        others.forEach(this::start);
-        site.runSeconds(60);
-
-        assertWhole(site.boxes);
-    }
-
-    /** Release 0.3.0 drops the record from that file too, whenever it writes it. */
-    @Test
-    void shouldWriteThemOffThoughTheSurvivorHasLostItsServerFileAndItsLogHasMovedOn() throws IOException {
-        finalizeUpgrade();
-        others.forEach(box -> box.machine.pause());
-        recover();
-        site.runSeconds(5);
-        List<String> before = snapshotsOfMetadata();
-        for (int turn = 0; before.containsAll(snapshotsOfMetadata()); turn++) {
-            assertThat(turn).isLessThan(100);
-            int readsPerSecond = turn + 1;
-            site.await(away.node
-                    .admin()
-                    .putGateways(IntStream.range(0, 2_000)
-                            .mapToObj(n ->
-                                    new Gateway("gateway-%040d".formatted(n), "g" + n + ":1", readsPerSecond, true))
-                            .toList()));
-        }
-        site.runSeconds(5);
-        away.machine.crash();
-        away.machine.boot().disk().delete("server");
-        start(away);
-
-        others.forEach(this::start);
-        site.runSeconds(60);
-
-        assertThat(others)
-                .allMatch(box -> box.node.topology().operatorTokenHash().equals("recovered"));
-    }
-
-    private List<String> snapshotsOfMetadata() throws IOException {
-        return away.host.disk().list().stream()
-                .filter(file -> file.startsWith("snapshot-1-"))
-                .toList();
-    }
-
-    private void recover() {
-        start(away);
-        Minorities.recoverAsEarlierRelease(site.sim, away.node, List.of("s0", "s1"), "recovered");
-    }
-
-    private void start(Box box) {
-        box.speaks = box.speaks.equals(ClusterVersion.SPOKEN) ? NEXT : box.speaks;
-        box.start(Site.seedsOf(site.boxes));
-        site.runSeconds(10);
-    }
-
-    private void assertWhole(List<Box> boxes) {
-        for (Box box : boxes) {
+    private void assertAllHave(Gateway kept, Gateway givenUp) {
+        for (Box box : all) {
+            assertThat(site.await(box.node.admin().currentTopology()).gateways())
+                    .as(box.name)
+                    .contains(kept)
+                    .doesNotContain(givenUp);
             assertThat(box.search().complete()).as(box.name).isTrue();
-            assertThat(TestCluster.ids(box.search())).containsExactlyInAnyOrderElementsOf(site.saved);
         }
     }
 }
