@@ -28,7 +28,7 @@ def ask_while_it_waits(api: Api, n: int, length_s: float, *paths: str) -> list[J
 
 
 def cut_power(faults: Faults) -> None:
-    """One of the metadata's voters stays away. The rest go on by themselves, unless it has a vote in a group of three."""
+    """One of the metadata's voters stays away. The rest go on, unless it has a vote in a group of three."""
     cluster, api = faults.cluster, faults.api
     groups = faults.health.heal(0)["groups"]
     name = faults.random.choice(next(group for group in groups if group["holds"] == "map")["members"])

@@ -17,7 +17,6 @@ import java.util.stream.Stream;
 import org.harbinger.api.Refusal;
 import org.harbinger.cluster.Cluster;
 import org.harbinger.cluster.Replicas;
-import org.harbinger.cluster.Roster;
 import org.harbinger.cluster.Rpc;
 import org.harbinger.cluster.StateMachine;
 import org.harbinger.index.calls.Futures;
@@ -53,7 +52,6 @@ public final class MetadataCache {
     private final PacedWhileFailing<Topology> refreshes;
     private final Rpc rpc;
     private final Replicas replicas;
-    private final Roster roster;
     private final MetadataFile file;
     private final GroupReads<Delta> reads;
     private final List<Consumer<Delta>> listeners = new CopyOnWriteArrayList<>();
@@ -74,7 +72,6 @@ public final class MetadataCache {
         this.refreshes = new PacedWhileFailing<>(loop, this::retryGapNanos, this::read);
         this.rpc = cluster.rpc();
         this.replicas = cluster.replicas();
-        this.roster = cluster.roster();
         this.file = new MetadataFile(host.disk());
         this.topology = file.load();
         this.reads =
