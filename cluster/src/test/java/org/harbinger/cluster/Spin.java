@@ -10,21 +10,26 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Runs the Spin model checker on {@code gate.pml}. */
+/** Runs the Spin model checker on the models in {@code src/test/spin}. */
 final class Spin {
     private static final Path MODELS = Path.of("src/test/spin");
 
     private Spin() {}
 
-    /** Searches every state, working in {@code folder}, and gives the report. */
+    /** Searches every state of {@code gate.pml}, working in {@code folder}, and gives the report. */
     static String search(Path folder, String parameters, String optimisation) throws IOException, InterruptedException {
-        for (String file : List.of("gate.pml", "quorum-read.pml")) {
+        return search(folder, "gate.pml", parameters, optimisation);
+    }
+
+    static String search(Path folder, String model, String parameters, String optimisation)
+            throws IOException, InterruptedException {
+        for (String file : List.of(model, "quorum-read.pml")) {
             Files.copy(MODELS.resolve(file), folder.resolve(file), REPLACE_EXISTING);
         }
         Stream<String> definitions = Stream.of(parameters.split(" ")).map(parameter -> "-D" + parameter);
         run(
                 folder,
-                Stream.of(Stream.of("spin"), definitions, Stream.of("-a", "gate.pml"))
+                Stream.of(Stream.of("spin"), definitions, Stream.of("-a", model))
                         .flatMap(words -> words)
                         .toList());
         run(

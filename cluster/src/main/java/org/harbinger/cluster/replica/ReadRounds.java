@@ -35,6 +35,7 @@ final class ReadRounds {
     final Loop loop;
     final SilentServers silentServers;
     final SlowServers slowServers;
+    final RollCall rollCall;
     private final Clock clock;
     private final Outbox outbox;
     private final Map<Long, Replica> directory;
@@ -51,6 +52,7 @@ final class ReadRounds {
         this.loop = host.networkLoop();
         this.clock = host.clock();
         this.outbox = new Outbox(loop, rpc, Services.READS);
+        this.rollCall = new RollCall(outbox, host.newRandom());
         this.directory = directory;
         this.silentServers = new SilentServers(clock);
         this.slowServers = new SlowServers(clock);
@@ -86,6 +88,16 @@ final class ReadRounds {
     }
 
     private void receive(Seat from, Envelope in) {
+        if (in.hasRollCall()) {
+            rollCall.onCall(from.server(), in.getRollCall());
+        } else if (in.hasRollCallAnswer()) {
+            rollCall.onAnswer(from.server(), in.getRollCallAnswer());
+        } else {
+            receiveForGroup(from, in);
+        }
+    }
+
+    private void receiveForGroup(Seat from, Envelope in) {
         Replica replica = addressee(in);
         if (in.hasAskLogEnd()) {
             LogTail tail = replica == null ? LogTail.NONE : replica.tail();
@@ -129,6 +141,7 @@ final class ReadRounds {
 
     private void onTick() {
         tick++;
+        rollCall.begin();
         asking.removeIf(reads -> !reads.tick());
         if (!asking.isEmpty()) {
             loop.schedule(ReplicaLane.TICK_NANOS, this::onTick);
