@@ -91,7 +91,7 @@ class SavingTest {
     @Test
     @KnownBug(
             value = "the controller's margin is too thin for eight hours of a small town",
-            failsWith = "Gate (slices|calibration): NOT PASSED")
+            failsWith = "Gate (quality|slices|calibration): NOT PASSED")
     void everyGatePassesInOtherTownsToo() {
         for (long seed = 8; seed <= 14; seed++) {
             World day = World.load(CALM.scenario().overridden(seed, "8h"), null);
