@@ -5,6 +5,8 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.harbinger.cluster.Rpc;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Service;
@@ -14,7 +16,8 @@ import org.harbinger.index.metadata.MetadataCache;
  * Keeps searches away from a server whose code is still being compiled. The server votes and replicates all the while.
  *
  * <p>A restarted server warms up only while most others are warm, and can answer for it. After a power cut they are not. Elections
- * then need all of the CPU, and slow answers are better than none, so the gate opens at once and nothing is rehearsed.
+ * then need all of the CPU, and slow answers are better than none, so nothing is rehearsed. The gate opens as soon as the server's
+ * groups have leaders, and for a while its queues refuse at once what they cannot start soon. See journal/cold-starts.md.
  */
 final class WarmUpGate {
     /** An empty ping asks whether a server takes searches. This one asks whether it is also warm. */
@@ -24,6 +27,10 @@ final class WarmUpGate {
     /** A server that skipped its warm-up counts as cold for this long. */
     private static final long COLD_NANOS = 120_000_000_000L;
 
+    /** Some group may lack a majority for good, and the others must be served. */
+    private static final long MOST_ELECTION_NANOS = 10_000_000_000L;
+
+    private static final long ELECTION_LOOK_NANOS = 100_000_000;
     private static final long PERIOD_NANOS = 500_000_000;
     private static final Duration PING_TIMEOUT = Duration.ofSeconds(1);
     /** A new process is slow to connect, so silence counts against another server only after this many rounds. */
@@ -37,13 +44,22 @@ final class WarmUpGate {
 
     private final Rpc rpc;
     private final MetadataCache metadata;
+    private final BooleanSupplier groupsAreLed;
+    private final Consumer<Boolean> setCold;
     private final boolean restarted;
     private final CompletableFuture<Void> opened = new CompletableFuture<>();
     private final CompletableFuture<Void> spared = new CompletableFuture<>();
     private volatile boolean servesCold;
 
     /** Make it before the server has heard from its cluster. It opens at the latest when {@code warmUp} ends, even by failing. */
-    WarmUpGate(Rpc rpc, MetadataCache metadata, CompletableFuture<?> warmUp) {
+    WarmUpGate(
+            Rpc rpc,
+            MetadataCache metadata,
+            CompletableFuture<?> warmUp,
+            BooleanSupplier groupsAreLed,
+            Consumer<Boolean> setCold) {
+        this.groupsAreLed = groupsAreLed;
+        this.setCold = setCold;
         this.rpc = rpc;
         this.metadata = metadata;
         this.restarted = metadata.topology().version() > 0;
@@ -84,11 +100,16 @@ final class WarmUpGate {
         List<String> others = metadata.topology().sampleFor(rpc.self()).stream()
                 .filter(server -> !server.equals(rpc.self()))
                 .toList();
-        Futures.each(others, this::ping).thenAccept(replies -> {
+        Futures.each(others, server -> ping(server, ASK_IF_WARM)).thenAccept(replies -> {
             boolean mostAreWarm = 2 * Collections.frequency(replies, Reply.WARM) > others.size();
             boolean manyAreCold = 2 * Collections.frequency(replies, Reply.COLD) >= others.size();
             if (manyAreCold || (!mostAreWarm && doubtfulRounds == PATIENT_ROUNDS)) {
-                openCold();
+                beginCold();
+                if (replies.contains(Reply.NONE)) {
+                    opened.complete(null); // There may be no election to wait for.
+                } else {
+                    openAfterElections(others);
+                }
                 return;
             }
             if (mostAreWarm) {
@@ -98,14 +119,37 @@ final class WarmUpGate {
         });
     }
 
-    private void openCold() {
+    private void beginCold() {
         servesCold = true;
-        metadata.loop().schedule(COLD_NANOS, () -> servesCold = false);
-        opened.complete(null);
+        setCold.accept(true);
+        metadata.loop().schedule(COLD_NANOS, () -> {
+            servesCold = false;
+            setCold.accept(false);
+        });
     }
 
-    private CompletableFuture<Reply> ping(String server) {
-        return rpc.call(server, Service.PING.number(), ASK_IF_WARM, PING_TIMEOUT)
+    /** It does not wait if another server already serves, and so needs help. */
+    private void openAfterElections(List<String> others) {
+        Futures.each(others, server -> ping(server, ByteString.EMPTY)).thenAccept(replies -> {
+            if (replies.stream().allMatch(Reply.COLD::equals)) {
+                metadata.loop().schedule(MOST_ELECTION_NANOS, () -> opened.complete(null));
+                openOnceLed();
+            } else {
+                opened.complete(null);
+            }
+        });
+    }
+
+    private void openOnceLed() {
+        if (groupsAreLed.getAsBoolean()) {
+            opened.complete(null);
+        } else if (!isOpen()) {
+            metadata.loop().schedule(ELECTION_LOOK_NANOS, this::openOnceLed);
+        }
+    }
+
+    private CompletableFuture<Reply> ping(String server, ByteString question) {
+        return rpc.call(server, Service.PING.number(), question, PING_TIMEOUT)
                 .thenApply(reply -> reply.isEmpty() ? Reply.WARM : Reply.COLD)
                 .exceptionally(_ -> Reply.NONE);
     }

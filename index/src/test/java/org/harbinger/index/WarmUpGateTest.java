@@ -72,6 +72,21 @@ class WarmUpGateTest {
     }
 
     @Test
+    void afterAPowerCutItIsReadyOnlyOnceItsGroupsHaveLeaders() {
+        NAMES.forEach(name -> machines.get(name).losePower());
+        NAMES.forEach(this::start);
+
+        List<CompletableFuture<Boolean>> ledWhenReady = nodes.values().stream()
+                .map(node -> node.warmedUp()
+                        .thenApply(_ ->
+                                node.groups().stream().allMatch(group -> group.isSound() && group.leader() != null)))
+                .toList();
+        runSeconds(5);
+
+        assertThat(ledWhenReady).allSatisfy(led -> assertThat(led).isCompletedWithValue(true));
+    }
+
+    @Test
     void itStepsInWhenAnotherServerFails() {
         restart("s2");
         runSeconds(10);

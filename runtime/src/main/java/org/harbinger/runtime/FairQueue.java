@@ -57,6 +57,9 @@ public final class FairQueue {
     /** Our clients give up after five seconds. */
     private static final long BURST_TIMEOUT_NANOS = 3_500_000_000L;
 
+    /** A cold server's line would grow for longer than any caller waits, so it has only this much patience. */
+    private static final long COLD_WAIT_NANOS = 300_000_000;
+
     /** The network counts as the limit for this long after it was last full. */
     private static final long NETWORK_BOUND_NANOS = 1_000_000_000;
 
@@ -155,6 +158,7 @@ public final class FairQueue {
     private long networkFullNanos;
     private volatile long backedUpUntilNanos;
     private volatile long backlogNanos;
+    private volatile boolean cold;
     private boolean turnDue;
     private boolean inStep;
 
@@ -213,6 +217,14 @@ public final class FairQueue {
     /** About how long the steps would take that the last turn left waiting. Thread-safe. */
     public long backlogNanos() {
         return backlogNanos;
+    }
+
+    /**
+     * While the server's code is still being compiled, a standing line is no burst. It then takes what it can start at once,
+     * which is more with each second, and refuses the rest. Thread-safe.
+     */
+    public void setCold(boolean cold) {
+        this.cold = cold;
     }
 
     /** Whether the caller runs inside a step, and so has had its turn. */
@@ -412,7 +424,8 @@ public final class FairQueue {
                 longest = Math.max(longest, steps.size());
                 double shareAllowed = 1 - (double) (nowNanos - shrinkFromNanos) / BURST_DECLINE_NANOS;
                 // One long pause of the process makes every step late, and is no overload.
-                boolean late = Math.min(waitNanos, nowNanos - stoodFromNanos) > BURST_TIMEOUT_NANOS;
+                boolean late =
+                        Math.min(waitNanos, nowNanos - stoodFromNanos) > (cold ? COLD_WAIT_NANOS : BURST_TIMEOUT_NANOS);
                 if (late || steps.size() > shareAllowed * longest) {
                     noteOverload(nowNanos);
                 }

@@ -149,6 +149,24 @@ class FairQueueTest implements Loop, Clock {
     }
 
     @Test
+    void aColdLoopRefusesWithinASecondAndTakesMoreAsItGetsFaster() {
+        queue.setCold(true);
+        App app = new App("app", false, 5 * MILLI, 1_000);
+        run(4);
+        assertThat(app.longestNanos).isLessThan(SECOND);
+        assertThat(app.served).isBetween(750, 810);
+
+        app.costNanos = 2 * MILLI;
+        run(1);
+        assertThat(app.served).isBetween(475, 510);
+
+        app.costNanos = MILLI / 2;
+        run(1);
+        run(1);
+        assertThat(app.refused).isZero();
+    }
+
+    @Test
     void aBurstAndALongPauseShedNothing() {
         App app = new App("app", false, MILLI / 10, 5_000);
         run(1);
