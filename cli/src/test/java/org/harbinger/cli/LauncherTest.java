@@ -51,6 +51,43 @@ class LauncherTest {
                 .contains("OutOfMemoryError", "exit 137");
     }
 
+    @Test
+    void aReleasePreparesItselfOnceForEachJar() throws IOException {
+        String calls = launch(
+                withJavaThat("echo cache > $output"),
+                "index; bin/harbinger index; touch -t 202001010000 lib/harbinger.jar; bin/harbinger index; ls lib | wc -l");
+
+        assertThat(calls.lines().filter(line -> !line.startsWith("Preparing")).map(String::strip))
+                .containsExactly("prepare", "index cache", "index cache", "prepare", "index cache", "2", "exit 0");
+    }
+
+    @Test
+    void aFailedPreparationIsNeitherUsedNorRepeated() throws IOException {
+        String calls = launch(withJavaThat("echo half > $output; exit 3"), "index; bin/harbinger index");
+
+        assertThat(calls.lines().skip(1)).containsExactly("prepare", "index", "index", "exit 0");
+    }
+
+    /** A stand-in that says its last argument, and what the cache that it was given holds. */
+    private String withJavaThat(String prepares) throws IOException {
+        Path home = release.resolve("jdk");
+        Path java = Files.writeString(
+                Files.createDirectories(home.resolve("bin")).resolve("java"), """
+                #!/usr/bin/env bash
+                for word; do
+                  case $word in
+                    -XX:AOTCacheOutput=*) output=${word#*=} ;;
+                    -XX:AOTCache=*) given=$(cat "${word#*=}") ;;
+                  esac
+                done
+                echo $word $given
+                if [[ $word == prepare ]]; then %s; fi
+                """.formatted(prepares));
+        assertThat(java.toFile().setExecutable(true)).isTrue();
+        Files.writeString(home.resolve("release"), "JAVA_VERSION=\"25\"\n");
+        return "export JAVA_HOME=" + home + ";";
+    }
+
     private String launch(String arguments) throws IOException {
         return launch("", arguments);
     }

@@ -9,18 +9,16 @@ import picocli.CommandLine.Command;
         name = "prepare",
         description =
                 "Makes servers on this machine start faster, by saving what the JVM learns from a rehearsal in a file beside"
-                        + " the jar. Run it after each install of Harbinger or Java, with the server's JAVA_OPTS.",
+                        + " the jar. A release's first server does that itself, if it may write there.",
         footer = "  JAVA_OPTS=-Xmx8g harbinger prepare")
 public final class PrepareCommand implements Runnable {
-    /** Enough for every method of a search to have been compiled once. */
-    private static final int SEARCHES = 8_000;
-
-    private static final int LIMIT_SECONDS = 90;
+    private static final int LIMIT_SECONDS = 60;
 
     @Override
     public void run() {
         int searches = WarmUp.rehearse(
-                        new CompletableFuture<>().completeOnTimeout(true, LIMIT_SECONDS, TimeUnit.SECONDS), SEARCHES)
+                        new CompletableFuture<>().completeOnTimeout(true, LIMIT_SECONDS, TimeUnit.SECONDS),
+                        WarmUp.ENOUGH_SEARCHES)
                 .join();
         System.out.println("Rehearsed " + searches + " searches.");
     }

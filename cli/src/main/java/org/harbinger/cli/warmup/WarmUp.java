@@ -28,7 +28,7 @@ public final class WarmUp {
     /** A smaller server has little room for the sandbox, and is not meant for heavy traffic. */
     private static final long LEAST_HEAP_BYTES = 1_000_000_000;
     /** By then the compiler has done nearly all of its work. */
-    private static final int ENOUGH_SEARCHES = 50_000;
+    static final int ENOUGH_SEARCHES = 50_000;
 
     private final Duration limit;
     private final CompletableFuture<Void> ended = new CompletableFuture<>();

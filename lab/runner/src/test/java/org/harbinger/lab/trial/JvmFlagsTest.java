@@ -2,8 +2,6 @@ package org.harbinger.lab.trial;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
@@ -17,15 +15,12 @@ class JvmFlagsTest {
     @TempDir
     Path javaHome;
 
-    @ParameterizedTest
-    @CsvSource({"Eclipse Adoptium, -XX:+UseShenandoahGC", "Oracle Corporation, -XX:+UseZGC"})
-    void aServerGetsOneCollectorThatItsJdkHas(String vendor, String collector) throws IOException {
-        Files.writeString(javaHome.resolve("release"), "IMPLEMENTOR=\"" + vendor + "\"\n");
-
+    @Test
+    void aServerGetsOneCollector() {
         List<String> flags = JvmFlags.of("index", javaHome, List.of("-Xmx1g"));
 
         assertThat(flags).contains("-XX:+ExitOnOutOfMemoryError").endsWith("-Xmx1g");
-        assertThat(flags).filteredOn(flag -> flag.endsWith("GC")).containsExactly(collector);
+        assertThat(flags).filteredOn(flag -> flag.endsWith("GC")).containsExactly("-XX:+UseG1GC");
     }
 
     @ParameterizedTest
@@ -38,8 +33,8 @@ class JvmFlagsTest {
     @Test
     void aHeapOfNoChosenSizeIsReusedAndNotAllTaken() {
         assertThat(JvmFlags.of("index", javaHome, List.of()))
-                .contains("-XX:ShenandoahGuaranteedGCInterval=5000")
-                .doesNotContain("-XX:+AlwaysPreTouch");
+                .contains("-XX:GCTimeRatio=99")
+                .doesNotContain("-XX:+AlwaysPreTouch", "-XX:InitialRAMPercentage=100");
         assertThat(JvmFlags.of("trial", javaHome, List.of()))
                 .contains("-XX:+AlwaysPreTouch", "-Xms4g", "-XX:SoftMaxHeapSize=4g")
                 .doesNotContain("-XX:InitialRAMPercentage=100");
