@@ -17,8 +17,7 @@ public final class RowCells {
 
     private static final int DISTANCE = 2;
 
-    // A server keeps these words of each sensor at the same places in a line, so that it can copy runs of sensors into
-    // rows at once.
+    // A server keeps these words of each sensor at the same places in its own line.
     public static final int LAT = 3;
     public static final int LON = 4;
     public static final int VALUE = 5;

@@ -9,6 +9,7 @@ import org.harbinger.api.Range;
 import org.harbinger.api.ValueEstimate;
 import org.harbinger.core.forecast.ModelRows.ModelScratch;
 import org.harbinger.core.search.ForecastTime;
+import org.harbinger.core.table.SensorTable;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +27,7 @@ final class CachedChances {
 
     private final Kind kind;
     private final ModelRows rows;
-    private final Latest latest;
+    private final SensorTable sensors;
     private final Chances chances;
     private final Onset onset;
     private final ChanceCache present = new ChanceCache(Horizon.PRESENT, this::isUnderLimit, this::hasRoom);
@@ -38,10 +39,10 @@ final class CachedChances {
     private volatile int limitBytesASlot = Integer.MAX_VALUE;
     private long tidiedMillis;
 
-    CachedChances(Kind kind, ModelRows rows, Latest latest, Chances chances, Onset onset) {
+    CachedChances(Kind kind, ModelRows rows, SensorTable sensors, Chances chances, Onset onset) {
         this.kind = kind;
         this.rows = rows;
-        this.latest = latest;
+        this.sensors = sensors;
         this.chances = chances;
         this.onset = onset;
     }
@@ -52,17 +53,15 @@ final class CachedChances {
         if (edges.low() >= edges.high() || !(edges.hasLow() || edges.hasHigh())) {
             float sure = Chances.doubted(edges.low() <= kind.min() && edges.high() > kind.max() ? 1 : 0);
             for (int i = from; i < to; i++) {
-                out[i] = latest.millis(slots[i]) == Track.NEVER ? Float.NaN : sure;
+                out[i] = sensors.evidenceMillis(slots[i]) == Track.NEVER ? Float.NaN : sure;
             }
             return;
         }
         ChanceCache cache = cacheFor(Horizon.of(time));
         LineTable table = cache.tableFor(edges);
-        for (int i = table.lookUp(slots, from, to, edges, time, out);
-                i < to;
-                i = table.lookUp(slots, i + 1, to, edges, time, out)) {
-            out[i] = Float.NaN;
-            if (latest.millis(slots[i]) == Track.NEVER) {
+        table.lookUp(slots, from, to, edges, time, out);
+        for (int i = nextUnknown(out, from, to); i < to; i = nextUnknown(out, i + 1, to)) {
+            if (sensors.evidenceMillis(slots[i]) == Track.NEVER) {
                 continue;
             }
             asked.note(edges);
@@ -71,6 +70,14 @@ final class CachedChances {
                 out[i] = sensor == null ? Float.NaN : table.resolve(sensor, edges, time);
             }
         }
+    }
+
+    private static int nextUnknown(float[] chances, int from, int to) {
+        int i = from;
+        while (i < to && !Float.isNaN(chances[i])) {
+            i++;
+        }
+        return i;
     }
 
     /** Null for a sensor that was never read. Hold the slot's lock. */

@@ -37,13 +37,6 @@ final class ChanceLine {
         return start + along * (LogOdds.chance(endLevel(line)) - start);
     }
 
-    /** As {@link Chances#doubted}, but not for NaN. It has no branch, since one here is mispredicted at the end of a long chain. */
-    static float doubted(float chance) {
-        int least = Float.floatToRawIntBits(Forecaster.LEAST_DOUBT);
-        int most = Float.floatToRawIntBits(1 - Forecaster.LEAST_DOUBT);
-        return Float.intBitsToFloat(Math.min(Math.max(Float.floatToRawIntBits(chance), least), most));
-    }
-
     /**
      * Whether an approximation is within {@link #TOLERANCE} of the truth everywhere between two points, if both are monotonic there.
      *

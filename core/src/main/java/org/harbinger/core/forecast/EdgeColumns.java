@@ -90,45 +90,44 @@ final class EdgeColumns implements LineTable {
 
     /** The edges must have been {@linkplain #admit admitted}. */
     @Override
-    public int lookUp(int[] slots, int from, int to, Edges asked, ForecastTime time, float[] out) {
+    public void lookUp(int[] slots, int from, int to, Edges asked, ForecastTime time, float[] out) {
         int first = columnOf(asked.first());
         int last = asked.last() == asked.first() ? first : columnOf(asked.last());
-        boolean hasLow = asked.hasLow();
-        int second = Timing.secondOf(time.nowMillis());
-        int offset = horizon.offsetSeconds(time);
-        int width = horizon.widthSeconds();
-        for (int i = from; i < to; ) {
-            int firstSlot = slots[i];
-            long[] page = pages.of(firstSlot);
-            if (page.length < wordsThrough(Math.max(first, last))) {
-                return i;
+        LineBatch batch = LineBatch.take();
+        for (int start = from; start < to; start += LineBatch.ROOM) {
+            int count = Math.min(LineBatch.ROOM, to - start);
+            gather(slots, start, count, first, batch.headers, batch.lines);
+            if (last != first) {
+                gather(slots, start, count, last, batch.headers, batch.upperLines);
+                dropUnusable(count, batch.headers, batch.upperLines);
             }
-            for (; i < to && SlotPages.shareAPage(slots[i], firstSlot); i++) {
-                int index = SlotPages.indexInPage(slots[i]);
-                long header = page[index];
-                int elapsed = Timing.elapsed(header, second);
-                int line = lineIn(page, first, index);
-                if (elapsed >= Timing.lifeOf(header) || !isUsable(line, header)) {
-                    return i;
-                }
-                float along = (float) (elapsed + offset) / (Timing.straightOf(header) + width);
-                float chance = ChanceLine.chance(line, along);
-                if (last != first) {
-                    int upper = lineIn(page, last, index);
-                    if (!isUsable(upper, header)) {
-                        return i;
-                    }
-                    chance -= ChanceLine.chance(upper, along);
-                }
-                out[i] = ChanceLine.doubted(hasLow ? chance : 1 - chance);
-            }
+            dropUnusable(count, batch.headers, batch.lines);
+            batch.giveChances(count, asked, horizon, time, out, start);
         }
-        return to;
     }
 
-    /** Whether a line is of a header's generation, and does not stray. That flag is just below the generation. */
-    private static boolean isUsable(int line, long header) {
-        return line >>> (ChanceLine.BITS - 1) == generationOf(header) << 1;
+    /** It does no more than load, so that the processor waits for many cache lines at once. */
+    private void gather(int[] slots, int from, int count, int column, long[] headers, int[] lines) {
+        long[][] all = pages.all();
+        for (int n = 0; n < count; n++) {
+            long[] page = SlotPages.of(all, slots[from + n]);
+            int index = SlotPages.indexInPage(slots[from + n]);
+            if (page.length < wordsThrough(column)) {
+                headers[n] = 0;
+                lines[n] = ChanceLine.STRAYS;
+            } else {
+                headers[n] = page[index];
+                lines[n] = lineIn(page, column, index);
+            }
+        }
+    }
+
+    /** Clears the header of each line that is of another generation, or strays. That flag is just below the generation. */
+    private static void dropUnusable(int count, long[] headers, int[] lines) {
+        for (int n = 0; n < count; n++) {
+            int differing = (lines[n] >>> (ChanceLine.BITS - 1)) ^ (generationOf(headers[n]) << 1);
+            headers[n] &= (differing - 1) >> 31;
+        }
     }
 
     private static int generationOf(long header) {

@@ -4,12 +4,8 @@ import org.harbinger.core.search.ForecastTime;
 
 /** Keeps {@link ChanceLine}s for each slot of a shard. Any thread may look one up with no lock. All else needs the slot's lock. */
 sealed interface LineTable permits EdgeColumns, SketchTable {
-    /**
-     * Sets {@code out[i]} to the chance that {@code slots[i]} is between some edges, until it comes to a slot whose lines cannot say.
-     *
-     * @return the index of that slot, or {@code to}
-     */
-    int lookUp(int[] slots, int from, int to, Edges edges, ForecastTime time, float[] out);
+    /** Sets each {@code out[i]} to the chance that {@code slots[i]} is between some edges, or to NaN if its lines cannot say. */
+    void lookUp(int[] slots, int from, int to, Edges edges, ForecastTime time, float[] out);
 
     /** Gives the chance for which a look-up has failed. It makes the sensor's lines for those edges, if they are worth keeping. */
     float resolve(FullForecast sensor, Edges edges, ForecastTime time);

@@ -55,32 +55,43 @@ final class SketchTable implements LineTable {
     }
 
     @Override
-    public int lookUp(int[] slots, int from, int to, Edges asked, ForecastTime time, float[] out) {
-        boolean hasLow = asked.hasLow();
-        double first = asked.first();
-        double last = asked.last();
-        int second = Timing.secondOf(time.nowMillis());
-        int offset = horizon.offsetSeconds(time);
-        int width = horizon.widthSeconds();
-        for (int i = from; i < to; i++) {
-            long[] page = pages.of(slots[i]);
-            int row = rowOf(slots[i]);
-            long header = headerIn(page, slots[i]);
-            int elapsed = Timing.elapsed(header, second);
-            if (elapsed >= Timing.lifeOf(header) || (header & CHECKED) == 0) {
-                return i;
+    public void lookUp(int[] slots, int from, int to, Edges asked, ForecastTime time, float[] out) {
+        LineBatch batch = LineBatch.take();
+        for (int start = from; start < to; start += LineBatch.ROOM) {
+            int count = Math.min(LineBatch.ROOM, to - start);
+            gatherHeaders(slots, start, count, batch.headers);
+            gatherLines(slots, start, count, asked.first(), batch.headers, batch.lines);
+            if (asked.last() != asked.first()) {
+                gatherLines(slots, start, count, asked.last(), batch.headers, batch.upperLines);
             }
-            int line = lineAt(page, row, header, first);
-            int upper = last == first ? 0 : lineAt(page, row, header, last);
-            VarHandle.loadLoadFence();
-            if (((line | upper) & ChanceLine.STRAYS) != 0 || page[row] != header) {
-                return i;
-            }
-            float along = (float) (elapsed + offset) / (Timing.straightOf(header) + width);
-            float chance = ChanceLine.chance(line, along) - ChanceLine.chance(upper, along);
-            out[i] = ChanceLine.doubted(hasLow ? chance : 1 - chance);
+            batch.giveChances(count, asked, horizon, time, out, start);
         }
-        return to;
+    }
+
+    /** It does no more than load, so that the processor waits for many rows at once. */
+    private void gatherHeaders(int[] slots, int from, int count, long[] headers) {
+        long[][] all = pages.all();
+        for (int n = 0; n < count; n++) {
+            long[] page = SlotPages.of(all, slots[from + n]);
+            headers[n] = page.length == 0 ? 0 : page[rowOf(slots[from + n])];
+        }
+        VarHandle.acquireFence();
+    }
+
+    /** Clears the header of a row that is unchecked or has changed since, or whose line strays. */
+    private void gatherLines(int[] slots, int from, int count, double edge, long[] headers, int[] lines) {
+        long[][] all = pages.all();
+        for (int n = 0; n < count; n++) {
+            long header = headers[n];
+            headers[n] = 0;
+            if ((header & CHECKED) != 0) {
+                long[] page = SlotPages.of(all, slots[from + n]);
+                int row = rowOf(slots[from + n]);
+                lines[n] = lineAt(page, row, header, edge);
+                VarHandle.loadLoadFence();
+                headers[n] = (lines[n] & ChanceLine.STRAYS) == 0 && page[row] == header ? header : 0;
+            }
+        }
     }
 
     private static int rowOf(int slot) {
@@ -136,9 +147,8 @@ final class SketchTable implements LineTable {
         }
         row.store();
         float[] chance = new float[1];
-        return lookUp(new int[] {sensor.slot}, 0, 1, asked, time, chance) == 1
-                ? chance[0]
-                : asked.chance(sensor.at(time));
+        lookUp(new int[] {sensor.slot}, 0, 1, asked, time, chance);
+        return Float.isNaN(chance[0]) ? asked.chance(sensor.at(time)) : chance[0];
     }
 
     /** As {@link Forecaster#values}. A line for later may span the start of a curve, so it is checked. Hold the slot's lock. */

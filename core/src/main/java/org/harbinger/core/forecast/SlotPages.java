@@ -24,14 +24,19 @@ final class SlotPages {
         return slot & (SLOTS - 1);
     }
 
-    static boolean shareAPage(int slot, int other) {
-        return (slot ^ other) < SLOTS;
+    /** The pages so far, for {@link #of(long[][], int)}. */
+    long[][] all() {
+        return pages;
     }
 
     /** A slot's page, which is empty if it has not been made. */
     long[] of(int slot) {
-        long[][] all = pages;
-        return slot / SLOTS < all.length ? all[slot / SLOTS] : NO_WORDS;
+        return of(pages, slot);
+    }
+
+    static long[] of(long[][] all, int slot) {
+        int number = slot >>> Integer.numberOfTrailingZeros(SLOTS);
+        return number < all.length ? all[number] : NO_WORDS;
     }
 
     /** A slot's page, lengthened to so many words unless there is no room for that. Hold the slot's lock. */

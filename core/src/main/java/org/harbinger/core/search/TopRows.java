@@ -28,16 +28,14 @@ final class TopRows {
         shortlist = new Rows(Math.min(wanted, scope.size));
         float[] rankedBy = query.area().hasDistances() ? null : Arrays.copyOf(scope.probabilities, scope.size);
         Verdicts verdicts = labeller.verdicts;
-        while (!hasEnoughMatches() && verdicts.giveNextBatch()) {
-            for (int n = 0; n < verdicts.batch.size && !hasEnoughMatches(); n++) {
-                boolean match = verdicts.isMatch(n);
-                boolean held = rankedBy == null
-                        || Float.compare(rankedBy[verdicts.batch.first + n], verdicts.probability(n)) == 0;
-                if (match || (!verdicts.isTrusted(n) && (longShots < wanted || !held))) {
-                    labeller.addRows(n, n + 1, shortlist);
-                    matches += held && match ? 1 : 0;
-                    longShots += held && !match ? 1 : 0;
-                }
+        for (int i = 0; i < scope.size && !hasEnoughMatches(); i++) {
+            verdicts.judge(i);
+            boolean match = verdicts.isMatch();
+            boolean held = rankedBy == null || Float.compare(rankedBy[i], verdicts.probability()) == 0;
+            if (match || (!verdicts.isTrusted() && (longShots < wanted || !held))) {
+                labeller.addJudged(i, shortlist);
+                matches += held && match ? 1 : 0;
+                longShots += held && !match ? 1 : 0;
             }
         }
     }

@@ -25,11 +25,11 @@ final class PlaceBatch {
         return batch;
     }
 
-    /** Adds a run of slots, and passes them on whenever it is full. */
-    void add(int[] run, int from, int to, Columns columns, Shape shape, SensorTable.Finds finds) {
+    /** Adds the slots at some of a tree's positions, and passes them on whenever it is full. */
+    void add(CellIndex tree, int from, int to, Columns columns, Shape shape, SensorTable.Finds finds) {
         for (int next = from; next < to; ) {
             int count = Math.min(to - next, SLOTS - size);
-            System.arraycopy(run, next, slots, size, count);
+            tree.copySlots(next, count, slots, size);
             size += count;
             next += count;
             if (size == SLOTS) {

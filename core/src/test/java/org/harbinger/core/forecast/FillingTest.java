@@ -46,7 +46,7 @@ class FillingTest {
         CRC32 state = new CRC32();
         byte[] shared = forecaster.exportShared();
         // That release wrote version 4, to which version 5 appends what these readings must have left as new.
-        Forecaster untaught = new Forecaster(Kind.BIKE_DOCK, table);
+        Forecaster untaught = new Forecaster(Kind.BIKE_DOCK, table.frozenCopy());
         untaught.learnBy(LearningRules.CREDULOUS);
         byte[] appended = appendedTo(untaught.exportShared());
         assertThat(appendedTo(shared)).isEqualTo(appended);

@@ -60,7 +60,7 @@ final class Town {
             table.add(new Sensor("s" + slot, kind.name(), "g", lat, 7.501 + 0.149 * slot / size, "", 0, 30, false), 1);
         }
         table.publish();
-        forecaster = newForecaster();
+        forecaster = forecasterOf(table);
     }
 
     private double firstState(double draw) {
@@ -71,8 +71,13 @@ final class Town {
         };
     }
 
+    /** With a table of its own. */
     Forecaster newForecaster() {
-        Forecaster fresh = new Forecaster(kind, table);
+        return forecasterOf(table.frozenCopy());
+    }
+
+    private Forecaster forecasterOf(SensorTable sensors) {
+        Forecaster fresh = new Forecaster(kind, sensors);
         IntStream.range(0, size).forEach(fresh::add);
         return fresh;
     }

@@ -48,7 +48,7 @@ final class Towns {
 
     /** A replica that has only what a snapshot holds. */
     Forecaster restarted(LearningRules rules) {
-        Forecaster copy = new Forecaster(kind, table);
+        Forecaster copy = new Forecaster(kind, table.frozenCopy());
         copy.importShared(forecaster.exportShared());
         copy.learnBy(rules);
         for (int slot = townOf.length - 1; slot >= 0; slot--) {

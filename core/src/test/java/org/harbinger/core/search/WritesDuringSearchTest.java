@@ -61,6 +61,7 @@ class WritesDuringSearchTest {
     void aReadingThatArrivesJustAfterItsRowWasCopiedShowsBesideItsOwnForecast() {
         add(1);
         store(0, NOW_MILLIS - 900);
+        table.setMisses(0, EvidenceAge.SILENT_MISSES); // Only an unusual sensor's evidence is asked for.
         ShardSearch.Odds interrupted = new ShardSearch.Odds() {
             @Override
             public void probabilities(int[] slots, int from, int to, Range range, ForecastTime time, float[] out) {
@@ -72,6 +73,7 @@ class WritesDuringSearchTest {
             public long lastReadMillis(int slot) {
                 if (table.seq(slot) == 1) {
                     store(20, NOW_MILLIS - 100);
+                    table.setMisses(0, 0);
                 }
                 return odds.lastReadMillis(slot);
             }

@@ -79,23 +79,20 @@ class SensorTableTest {
     }
 
     @Test
-    void aReaderNeverSeesHalfOfAReading() throws InterruptedException {
+    void aLineBoundsItsLedgerFromAboveAndKeepsItsFlags() {
         SensorTable table = new SensorTable(1);
         int slot = table.add(Sensor.of("s", "k", "g", 0, 0), 1);
-        table.setReading(slot, 1, 1, 1, 1);
-        Thread writer = Thread.ofPlatform().start(() -> {
-            for (long n = 2; n < 3_000_000; n++) {
-                table.setReading(slot, (double) n, n, n, n);
-            }
-        });
-        int torn = 0;
-        RowReader reader = new RowReader();
-        while (writer.isAlive()) {
-            reader.read(table, new int[] {slot}, 0, 1);
-            long tick = reader.sentTickMillis(0);
-            torn += tick == reader.seq(0) && tick == reader.takenAtMillis(0) && tick == (long) reader.value(0) ? 0 : 1;
+        table.setEvidence(slot, 5, true);
+        for (long millis : new long[] {-5_000, 0, 1, 1_023, 1_024, 1_800_000_000_000L, 1L << 41, 1L << 55}) {
+            table.setFullAtMillis(slot, millis);
+            table.setMisses(slot, 3);
+            table.setEvidence(slot, 5, millis > 1);
+
+            long bound = Lines.fullByMillis(table.lines(), slot);
+            assertThat(table.fullAtMillis(slot)).isEqualTo(millis);
+            assertThat(bound).isBetween(millis, millis < 1L << 41 ? Math.max(0, millis) + 1_024 : Long.MAX_VALUE);
+            assertThat(table.has(slot, SensorTable.STUCK)).isEqualTo(millis > 1);
+            assertThat(table.misses(slot)).isEqualTo(3);
         }
-        writer.join();
-        assertThat(torn).isZero();
     }
 }

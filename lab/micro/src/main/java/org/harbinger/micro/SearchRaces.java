@@ -4,6 +4,7 @@ import static org.openjdk.jcstress.annotations.Expect.ACCEPTABLE;
 import static org.openjdk.jcstress.annotations.Expect.FORBIDDEN;
 
 import org.harbinger.api.Area;
+import org.harbinger.api.Label;
 import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
 import org.harbinger.api.Range;
@@ -18,6 +19,7 @@ import org.openjdk.jcstress.annotations.Arbiter;
 import org.openjdk.jcstress.annotations.JCStressTest;
 import org.openjdk.jcstress.annotations.Outcome;
 import org.openjdk.jcstress.annotations.State;
+import org.openjdk.jcstress.infra.results.JJJJ_Result;
 import org.openjdk.jcstress.infra.results.JJ_Result;
 
 /** What searches may see while the table's writer is at work. */
@@ -25,20 +27,50 @@ public final class SearchRaces {
     private static final Query ALL = Query.of("k", Area.EVERYWHERE, Range.atLeast(0), Mode.RELIABLE);
     private static final ThreadLocal<Scope> SCOPE = ThreadLocal.withInitial(Scope::new);
 
+    private static final long OLD_MILLIS = 60_000;
+    private static final long FRESH_MILLIS = 1_000;
+
     private SearchRaces() {}
 
-    /** A shard of one sensor, whose reading has the number 1. */
+    /**
+     * A shard of one sensor, whose first reading has the number and the value 1. If its readings are old it is a usual sensor, which goes
+     * straight from its line to its row. If they are fresh it is verified, and so judged alone.
+     */
     private static final class Shard implements ShardSearch.Odds {
         private final SensorTable table = new SensorTable(1);
         private final ShardSearch search = new ShardSearch(table, this);
+        private final long ageMillis;
 
         Shard() {
-            table.setReading(table.add(Sensor.of("s", "k", "g", 1, 1), 1), 1, 1, 1, 1);
+            this(OLD_MILLIS);
+        }
+
+        Shard(long ageMillis) {
+            this.ageMillis = ageMillis;
+            table.add(Sensor.of("s", "k", "g", 1, 1), 1);
+            table.setEvidence(0, Town.NOW_MILLIS - ageMillis, false);
+            write(1);
             table.publish();
         }
 
+        private void write(int n) {
+            table.setReading(0, n, n, Town.NOW_MILLIS - ageMillis + n, Town.TIMESTAMP.tickMillis() - ageMillis + n);
+        }
+
         void writeSecondReading() {
-            table.setReading(0, 2, 2, 2, 2);
+            write(2);
+        }
+
+        /** Which reading each part of a row is from. */
+        void searchParts(JJJJ_Result seen) {
+            Rows rows = search();
+            seen.r1 = (long) rows.value(0);
+            seen.r2 = rows.seq(0);
+            seen.r3 = rows.takenAtMillis(0) - (Town.NOW_MILLIS - ageMillis);
+            seen.r4 = rows.label(0) == Label.VERIFIED_MATCH
+                    ? (rows.verifiedUntilNanos(0) - Town.TIMESTAMP.untilNanos(Town.TIMESTAMP.tickMillis() - ageMillis))
+                            / 1_000_000
+                    : 0;
         }
 
         Rows search() {
@@ -53,17 +85,17 @@ public final class SearchRaces {
         /** A "chance" that tells which reading it rests on. */
         @Override
         public void probabilities(int[] slots, int from, int to, Range range, ForecastTime time, float[] out) {
-            out[0] = table.seq(0);
+            out[0] = 1 - 1f / 32 / table.seq(0);
         }
 
         @Override
         public long lastReadMillis(int slot) {
-            return 1;
+            return table.evidenceMillis(slot);
         }
 
         @Override
         public boolean isStuck(int slot) {
-            return false;
+            return table.has(slot, SensorTable.STUCK);
         }
     }
 
@@ -139,7 +171,72 @@ public final class SearchRaces {
         public void search(JJ_Result seen) {
             Rows rows = shard.search();
             seen.r1 = rows.seq(0);
-            seen.r2 = (long) rows.probability(0);
+            seen.r2 = Math.round(1f / 32 / (1 - rows.probability(0)));
+        }
+    }
+
+    @JCStressTest
+    @Outcome(
+            id = {"1, 1, 1, 0", "2, 2, 2, 0"},
+            expect = ACCEPTABLE,
+            desc = "One reading or the other")
+    @Outcome(expect = FORBIDDEN, desc = "Parts of two readings")
+    @State
+    public static class AUsualReadingIsNeverTorn {
+        private final Shard shard = new Shard(OLD_MILLIS);
+
+        @Actor
+        public void write() {
+            shard.writeSecondReading();
+        }
+
+        @Actor
+        public void search(JJJJ_Result seen) {
+            shard.searchParts(seen);
+        }
+    }
+
+    @JCStressTest
+    @Outcome(
+            id = {"1, 1, 1, 1", "2, 2, 2, 2"},
+            expect = ACCEPTABLE,
+            desc = "One reading or the other, with its own life")
+    @Outcome(expect = FORBIDDEN, desc = "Parts of two readings")
+    @State
+    public static class AVerifiedReadingIsNeverTorn {
+        private final Shard shard = new Shard(FRESH_MILLIS);
+
+        @Actor
+        public void write() {
+            shard.writeSecondReading();
+        }
+
+        @Actor
+        public void search(JJJJ_Result seen) {
+            shard.searchParts(seen);
+        }
+    }
+
+    @JCStressTest
+    @Outcome(
+            id = {"1, 60", "2, 30"},
+            expect = ACCEPTABLE,
+            desc = "Predicted by the old evidence, or unchecked by the new")
+    @Outcome(expect = FORBIDDEN, desc = "The date of one with the other's being stuck")
+    @State
+    public static class EvidenceIsNeverTorn {
+        private final Shard shard = new Shard(OLD_MILLIS);
+
+        @Actor
+        public void write() {
+            shard.table.setEvidence(0, Town.NOW_MILLIS - OLD_MILLIS / 2, true);
+        }
+
+        @Actor
+        public void search(JJ_Result seen) {
+            Rows rows = shard.search();
+            seen.r1 = rows.labelOrdinal(0);
+            seen.r2 = rows.ageSeconds(0);
         }
     }
 }

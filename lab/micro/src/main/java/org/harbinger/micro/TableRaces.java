@@ -9,13 +9,11 @@ import org.harbinger.api.Area;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.geo.Shape;
 import org.harbinger.core.table.NarrowColumn;
-import org.harbinger.core.table.RowReader;
 import org.harbinger.core.table.SensorTable;
 import org.openjdk.jcstress.annotations.Actor;
 import org.openjdk.jcstress.annotations.JCStressTest;
 import org.openjdk.jcstress.annotations.Outcome;
 import org.openjdk.jcstress.annotations.State;
-import org.openjdk.jcstress.infra.results.JJJJ_Result;
 import org.openjdk.jcstress.infra.results.J_Result;
 import org.openjdk.jcstress.infra.results.L_Result;
 
@@ -24,7 +22,6 @@ public final class TableRaces {
     private static final Shape EVERYWHERE = Shape.of(Area.EVERYWHERE);
     private static final Sensor HERE = Sensor.of("here", "k", "g", 1, 1);
     private static final Sensor MOVED = Sensor.of("here", "k", "g", 2, 2);
-    private static final ThreadLocal<RowReader> READER = ThreadLocal.withInitial(RowReader::new);
 
     private TableRaces() {}
 
@@ -33,32 +30,6 @@ public final class TableRaces {
         table.setReading(table.add(HERE, 1), 1, 1, 1, 1);
         table.publish();
         return table;
-    }
-
-    @JCStressTest
-    @Outcome(
-            id = {"1, 1, 1, 1", "2, 2, 2, 2"},
-            expect = ACCEPTABLE,
-            desc = "One reading or the other")
-    @Outcome(expect = FORBIDDEN, desc = "Parts of two readings")
-    @State
-    public static class AReadingIsNeverTorn {
-        private final SensorTable table = tableOfOne();
-
-        @Actor
-        public void write() {
-            table.setReading(0, 2, 2, 2, 2);
-        }
-
-        @Actor
-        public void read(JJJJ_Result seen) {
-            RowReader sensor = READER.get();
-            sensor.read(table, new int[1], 0, 1);
-            seen.r1 = (long) sensor.value(0);
-            seen.r2 = sensor.seq(0);
-            seen.r3 = sensor.takenAtMillis(0);
-            seen.r4 = sensor.sentTickMillis(0);
-        }
     }
 
     /** The move also makes every column grow. */

@@ -8,7 +8,6 @@ import org.harbinger.api.Range;
 import org.harbinger.core.search.ForecastTime;
 import org.harbinger.core.search.Scope;
 import org.harbinger.core.search.ShardSearch;
-import org.harbinger.core.table.RowReader;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.core.table.TileVersions;
 import org.harbinger.lab.burn.BuggyBuild.Replaces;
@@ -57,11 +56,11 @@ public final class SearchRaces {
     public static final class StaleRows {
         private static final Map<SensorTable, SensorTable> COPIES = new HashMap<>();
 
-        @Replaces(call = "RowReader.read", in = "core.search")
-        public static void read(RowReader reader, SensorTable table, int[] slots, int from, int to) {
+        @Replaces(call = "SensorTable.lines", in = "core.search")
+        public static long[] lines(SensorTable table) {
             SensorTable copy = COPIES.compute(
                     table, (_, kept) -> kept != null && kept.slots() == table.slots() ? kept : table.frozenCopy());
-            reader.read(copy, slots, from, to);
+            return copy.lines();
         }
 
         private StaleRows() {}
