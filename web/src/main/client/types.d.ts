@@ -18,12 +18,12 @@ export interface Query {
   in_s?: number;
   /** Or about a time in the next hour. */
   at?: Date | string;
-  mode?: "reliable" | "top" | "count";
+  mode?: "reliable" | "any" | "top" | "count";
   wait_ms?: number;
   confidence?: number;
   reject_below?: number;
   max_age_s?: number;
-  /** With mode "top": take a match this many metres farther than the nearest, if that spares a read. */
+  /** With mode "any" (25 by default) or "top": take a match this many metres farther than the nearest, if that spares a read. */
   slack_m?: number;
   /** The members of each row. The rest are then absent, whatever their types say. `id` always comes. */
   fields?: (keyof Candidate)[];

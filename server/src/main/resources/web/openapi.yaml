@@ -28,13 +28,13 @@ paths:
       - {name: gt, in: query, schema: {type: number}, description: "A match is above this value"}
       - {name: lte, in: query, schema: {type: number}, description: "A match has at most this value"}
       - {name: lt, in: query, schema: {type: number}, description: "A match is below this value"}
-      - {name: mode, in: query, schema: {enum: [reliable, top, count], default: reliable}, description: "reliable lists every sensor of the kind in the area, top lists the nearest matches, and count gives only totals."}
+      - {name: mode, in: query, schema: {enum: [reliable, any, top, count], default: reliable}, description: "reliable lists every sensor of the kind in the area, any lists the surest matches that are about as near as the nearest, top lists the nearest matches, and count gives only totals."}
       - {name: wait_ms, in: query, schema: {type: integer, minimum: 0, maximum: 4000}, description: "How long the search may wait for sensors to reply. The default is 1000, or 0 for count."}
       - {name: confidence, in: query, schema: {type: number, exclusiveMinimum: 0, maximum: 1, default: 0.9}, description: "A forecast with at least this probability is a predicted match. With 1, a search that may wait neither accepts nor rejects on a forecast. In top, a row that is unchecked for any reason but budget is then late. Each verified match among the next limit + 20 sensors, the best first, replaces the worst late row. A lone late row with a probability of at least 0.99 stays. Rows are always in rank order."}
       - {name: reject_below, in: query, schema: {type: number, minimum: 0, maximum: 1, default: 0.1}, description: "A sensor with a lower probability is rejected. With 0 none is, and an unlikely sensor is unchecked, with its low probability."}
       - {name: max_age_s, in: query, schema: {type: integer, minimum: 1, maximum: 31536000}, description: "A sensor whose last reading is older is read, or else is unchecked. The default is the kind's. A lower one spends the app's allowance for verification."}
-      - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000}, description: "For top, the number of matches, which is 10 by default. Otherwise the sensors on a page, 10000 by default."}
-      - {name: slack_m, in: query, schema: {type: number, minimum: 0, default: 0}, description: "Only for top, in an area that is ranked by distance. Take a match up to this many metres farther than the nearest, if that spares a read."}
+      - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000}, description: "For top and any, the number of matches, which is 10 by default, and at most 1000 for any. Otherwise the sensors on a page, 10000 by default."}
+      - {name: slack_m, in: query, schema: {type: number, minimum: 0}, description: "For any, where it is 25 by default, and for top in an area that is ranked by distance, where it is 0. Take a match up to this many metres farther than the nearest, if that spares a read."}
       - {name: cursor, in: query, schema: {type: string}, description: "Where the page starts. It comes in the previous page's `next`."}
       - {name: format, in: query, schema: {enum: [json, geojson, binary, packed]}, description: "Overrides Accept. All but binary round coordinates to nine places and distances down to centimetres. Binary ignores `fields`."}
       - {name: in_s, in: query, schema: {type: number, minimum: 0, maximum: 3600}, description: "Asks about this many seconds later. It cannot be combined with `at`."}
@@ -908,7 +908,7 @@ components:
       properties:
         type: {const: FeatureCollection}
         features: {type: array, items: {$ref: "#/components/schemas/Feature"}}
-        candidates: {type: array, items: {$ref: "#/components/schemas/Candidate"}, description: "The sensors that are not rejected. Only top puts them in rank order."}
+        candidates: {type: array, items: {$ref: "#/components/schemas/Candidate"}, description: "The sensors that are not rejected. Only top and any put them in rank order."}
         rejected: {type: array, items: {$ref: "#/components/schemas/Rejected"}}
         counts: {$ref: "#/components/schemas/Counts"}
         expected_matches: {type: number, description: "The sum of the probabilities behind the counts"}
@@ -990,7 +990,7 @@ components:
         taken_at: {type: string, format: date-time}
     Counts:
       type: object
-      description: The whole scope as of the first page. For top, only the sensors listed.
+      description: The whole scope as of the first page. For top and any, only the sensors listed.
       required: [in_scope, verified_match, predicted_match, unchecked, rejected]
       properties:
         in_scope: {type: integer}

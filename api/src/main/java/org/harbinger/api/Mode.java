@@ -7,5 +7,12 @@ public enum Mode {
     /** The nearest matches, or the likeliest when the area has no centre. */
     TOP,
     /** Totals only. */
-    COUNT
+    COUNT,
+    /** The surest matches among those that are about as near as the nearest. It takes far fewer reads than {@link #TOP}. */
+    ANY;
+
+    /** Whether it lists only a few matches, in order. */
+    public boolean isRanked() {
+        return this == TOP || this == ANY;
+    }
 }

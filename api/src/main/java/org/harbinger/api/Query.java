@@ -13,11 +13,11 @@ import org.jspecify.annotations.Nullable;
  * @param waitMillis how long the query may wait for sensors
  * @param confidence accept a sensor as predicted at this probability; with 1, only verified ones match
  * @param rejectBelow reject a sensor under this probability; with 0, none is rejected
- * @param limit the matches wanted in {@link Mode#TOP}, or the page size in {@link Mode#RELIABLE}
+ * @param limit the matches wanted in {@link Mode#TOP} or {@link Mode#ANY}, or the page size in {@link Mode#RELIABLE}
  * @param cursor where the page starts, from {@link Answer#nextCursor}
  * @param maxAgeSeconds how old a sensor's last reading may be, for it to be predicted or rejected; null for the kind's
  * @param where only sensors with each of these attributes are in scope
- * @param slackMeters in {@link Mode#TOP}, the app will take a match this much farther than the nearest, if that spares a read
+ * @param slackMeters in those two modes, the app will take a match this much farther than the nearest, if that spares a read
  * @param later the time that the chances are for; null for now. Nothing is verified for a later time.
  * @param whereIn only sensors with one of the given values for each of these keys are in scope
  * @param makesDemand false if it must cause no read, now or later. It then never waits.
@@ -45,6 +45,8 @@ public record Query(
     public static final double DEFAULT_REJECT_BELOW = 0.1;
     public static final int DEFAULT_TOP_LIMIT = 10;
     public static final int MAX_LIMIT = 10_000;
+    public static final int MAX_ANY_LIMIT = 1_000;
+    public static final double DEFAULT_ANY_SLACK_METERS = 25;
 
     public Query {
         Refusal.require(waitMillis >= 0 && waitMillis <= MAX_WAIT_MILLIS, "wait_ms", "must be from 0 to 4000");
@@ -55,9 +57,10 @@ public record Query(
         Refusal.require(cursor == null || mode == Mode.RELIABLE, "cursor", "works only with mode=reliable");
         Refusal.require(slackMeters >= 0 && Double.isFinite(slackMeters), "slack_m", "must be 0 or more metres");
         Refusal.require(
-                slackMeters == 0 || (mode == Mode.TOP && area.hasDistances()),
+                slackMeters == 0 || mode == Mode.ANY || (mode == Mode.TOP && area.hasDistances()),
                 "slack_m",
-                "works only with mode=top, in an area that is ranked by distance");
+                "works only with mode=any, or with mode=top in an area that is ranked by distance");
+        Refusal.require(mode != Mode.ANY || limit <= MAX_ANY_LIMIT, "limit", "must be at most 1000 with mode=any");
         Refusal.require(
                 later == null || confidence < 1,
                 "confidence",
@@ -99,7 +102,7 @@ public record Query(
                 null,
                 Projection.USUAL,
                 Attributes.NONE,
-                0,
+                mode == Mode.ANY ? DEFAULT_ANY_SLACK_METERS : 0,
                 null,
                 Choices.NONE,
                 true);
@@ -114,12 +117,20 @@ public record Query(
                 mode == Mode.COUNT ? 0 : DEFAULT_WAIT_MILLIS,
                 DEFAULT_CONFIDENCE,
                 DEFAULT_REJECT_BELOW,
-                mode == Mode.TOP ? DEFAULT_TOP_LIMIT : MAX_LIMIT,
+                mode.isRanked() ? DEFAULT_TOP_LIMIT : MAX_LIMIT,
                 null);
     }
 
     public Query withArea(Area area) {
         return with(draft -> draft.area = area);
+    }
+
+    /** The same sensors, asked about in another mode. It has no slack. */
+    public Query withMode(Mode mode) {
+        return with(draft -> {
+            draft.mode = mode;
+            draft.slackMeters = 0;
+        });
     }
 
     public Query withWaitMillis(int waitMillis) {
@@ -189,6 +200,7 @@ public record Query(
     /** A copy whose parts can be changed before they are checked together. */
     private final class Draft {
         Area area = area();
+        Mode mode = mode();
         int waitMillis = waitMillis();
         double confidence = confidence();
         double rejectBelow = rejectBelow();

@@ -57,7 +57,7 @@ record AnswerPrinter(Query query, LongSupplier nanoTime, PrintStream out) {
                 Locale.ROOT,
                 "%d %s: %d verified, %d predicted, %d unchecked, %d rejected; about %.1f match%s%n",
                 first.counts().inScope(),
-                query.mode() == Mode.TOP ? "listed" : "in scope",
+                query.mode().isRanked() ? "listed" : "in scope",
                 counts.verifiedMatch(),
                 counts.predictedMatch(),
                 counts.unchecked(),

@@ -67,7 +67,7 @@ public final class SearchUrl {
         if (query.maxAgeSeconds() != null) {
             url.append("&max_age_s=").append(query.maxAgeSeconds());
         }
-        if (query.slackMeters() > 0) {
+        if (query.slackMeters() != defaults.slackMeters()) {
             url.append("&slack_m=").append(query.slackMeters());
         }
         if (query.limit() != defaults.limit()) {
@@ -149,7 +149,7 @@ public final class SearchUrl {
                 given.has("max_age_s") ? given.integer("max_age_s", 0) : null,
                 projection(given),
                 where.exact(),
-                given.number("slack_m", 0),
+                given.number("slack_m", defaults.slackMeters()),
                 later(given),
                 where.choices(),
                 makesDemand(given));

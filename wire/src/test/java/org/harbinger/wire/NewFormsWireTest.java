@@ -40,7 +40,7 @@ class NewFormsWireTest {
     @Test
     void eachSurvivesItsAddress() {
         for (Query query : List.of(
-                USUAL.withoutDemand(),
+USUAL.withoutDemand(), USUAL.withLimit(5).withMode(Mode.ANY), Query.of("k", new Area.Circle(1, 2, 3), USUAL.range(), Mode.ANY),
                 USUAL.withWhere(Map.of("opt.in", "a,b")),
                 USUAL.withWhere(Map.of("x", "y")).withWhereIn(Map.of("é &", List.of("a,b", "\""))))) {
             assertThat(SearchUrl.parse(Url.parse(SearchUrl.of(query)).parameters()))
@@ -51,6 +51,7 @@ class NewFormsWireTest {
     @ParameterizedTest
     @CsvSource(delimiter = ' ', textBlock = """
             gte=5&demand=no demand
+            gte=5&mode=any&limit=1001 limit
             gte=5&where.a.in=x,,y where.a.in
             gte=5&where..in=x where..in
             gte=5&where.a.in=x&where.a=x where.a.in

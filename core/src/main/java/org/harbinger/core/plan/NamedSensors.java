@@ -33,7 +33,7 @@ final class NamedSensors {
      */
     static List<String> ids(Query query, Scope scope, SensorTable table, long luck) {
         int count = count(query, scope);
-        int first = query.mode() == Mode.TOP ? 0 : Math.floorMod(luck, scope.size());
+        int first = query.mode().isRanked() ? 0 : Math.floorMod(luck, scope.size());
         List<String> ids = new ArrayList<>(count);
         for (int i = 0; i < count; i++) {
             ids.add(table.id(scope.slots()[(first + i) % scope.size()]));

@@ -1,5 +1,7 @@
 package org.harbinger.core.search;
 
+import org.harbinger.api.Mode;
+
 import java.util.Arrays;
 import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
@@ -30,6 +32,9 @@ public final class LateMatches {
 
     /** How many of an area's first rows decide the answer. With no bound, a very distant match could replace a near one. */
     public static int contenders(Query query) {
+        if (query.mode() == Mode.ANY) {
+            return SurestMatches.contenders(query);
+        }
         return ShardSearch.takesOnlyReadings(query) ? 2 * query.limit() + SPARE_CONTENDERS : query.limit();
     }
 

@@ -1,5 +1,7 @@
 package org.harbinger.core.search;
 
+import org.harbinger.api.Mode;
+
 import java.util.Arrays;
 import org.harbinger.api.Query;
 import org.harbinger.api.Rows;
@@ -21,6 +23,10 @@ final class TopRows {
     // Of those that have held their rank. A long shot is no likely match, but its evidence cannot rule it out.
     private int matches;
     private int longShots;
+    /** For {@code any}: where its reach ends, once that is known, and whether the walk has passed it. */
+    private double reachMeters = Double.POSITIVE_INFINITY;
+
+    private boolean isPastReach;
 
     TopRows(Query query, int wanted, Scope scope, Labeller labeller) {
         this.query = query;
@@ -29,6 +35,10 @@ final class TopRows {
         float[] rankedBy = query.area().hasDistances() ? null : Arrays.copyOf(scope.probabilities, scope.size);
         Verdicts verdicts = labeller.verdicts;
         for (int i = 0; i < scope.size && !hasEnoughMatches(); i++) {
+            if (scope.distancesMeters[i] > reachMeters) {
+                isPastReach = true;
+                return;
+            }
             verdicts.judge(i);
             boolean match = verdicts.isMatch();
             boolean held = rankedBy == null || Float.compare(rankedBy[i], verdicts.probability()) == 0;
@@ -37,11 +47,14 @@ final class TopRows {
                 matches += held && match ? 1 : 0;
                 longShots += held && !match ? 1 : 0;
             }
+            if (match && matches == query.limit() && query.mode() == Mode.ANY) {
+                reachMeters = scope.distancesMeters[i] + query.slackMeters();
+            }
         }
     }
 
     boolean hasEnoughMatches() {
-        return matches >= wanted;
+        return matches >= wanted || isPastReach;
     }
 
     Rows rows() {

@@ -1,5 +1,7 @@
 package org.harbinger.core.search;
 
+import org.harbinger.api.Mode;
+
 import it.unimi.dsi.fastutil.ints.IntComparator;
 import org.harbinger.api.Area;
 import org.harbinger.api.Query;
@@ -59,7 +61,9 @@ final class TopScope {
         double expected = 0;
         int likely = 0;
         int visits = 0;
-
+        // For any, the scope goes on to the first sensor past the slack, which shows that no other is within it.
+        boolean needsSlack = query.mode() == Mode.ANY && limit == query.limit();
+        double slackEndMeters = Double.NEGATIVE_INFINITY;
         while (true) {
             int from = scope.size;
             table.find(Shape.of(area.within(reachMeters)), scope.begunAtChange, scope);
@@ -74,8 +78,10 @@ final class TopScope {
                 for (; at < end; at++) {
                     float p = scope.probabilities[at];
                     expected += p > 0 ? p : 0;
-                    likely += surelyHoldsAPlace(query, scope.slots[at], p, timestamp) ? 1 : 0;
-                    if (expected >= wanted && likely >= limit) {
+                    if (surelyHoldsAPlace(query, scope.slots[at], p, timestamp) && ++likely == limit && needsSlack) {
+                        slackEndMeters = meters[at] + query.slackMeters();
+                    }
+                    if (expected >= wanted && likely >= limit && (meters[at] > slackEndMeters || likely >= SurestMatches.contenders(query))) {
                         scope.stopsEarly = true;
                         scope.size = at + 1;
                         learnReach(area, meters[at] / Math.sqrt(wanted));

@@ -1,5 +1,7 @@
 package org.harbinger.index.search;
 
+import org.harbinger.core.search.SurestMatches;
+
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -18,7 +20,7 @@ import org.harbinger.index.metadata.ShardRange;
 import org.harbinger.index.metadata.Topology;
 
 /**
- * Answers a {@code top} query. The shard that holds the centre goes first, and the others are asked only within the
+ * Answers a {@code top} or {@code any} query. The shard that holds the centre goes first, and the others are asked only within the
  * distance of its last match. That usually spares them, and keeps them from reading sensors that decide nothing.
  *
  * <p>Each part, and each merge of parts, is the first {@link LateMatches#contenders} of its range in the {@link TopOrder}.
@@ -101,7 +103,8 @@ final class Ranking {
 
     private void answer(Parts parts, Set<String> staleCopies, boolean inDoubt) {
         boolean isRanked = parts.all().size() == 1 && staleCopies.isEmpty();
-        Rows rows = LateMatches.answer(query, isRanked ? parts.rows() : best(parts.rows(), staleCopies));
+        Rows first = isRanked ? parts.rows() : best(parts.rows(), staleCopies);
+        Rows rows = query.mode() == Mode.ANY ? SurestMatches.answer(query, first) : LateMatches.answer(query, first);
         execution.finish(coordinator.answer(
                 rows.counts(),
                 PartMaker.expectedMatches(rows),
@@ -140,12 +143,15 @@ final class Ranking {
         return new Round(execution, contenders, current -> best(current, Set.of()), then);
     }
 
-    /** No row of the answer lies beyond the last contender, or beyond {@code limit} verified matches. */
+    /** No row of the answer lies beyond the last contender, beyond {@code limit} verified matches, or beyond the reach of {@code any}. */
     private Query narrowed(Rows found) {
         TopOrder order = new TopOrder(query, found);
         int verified = 0;
         for (int row = 0; row < found.size() && order.isMatch(row); row++) {
             verified += found.label(row) == Label.VERIFIED_MATCH ? 1 : 0;
+            if (query.mode() == Mode.ANY && row == query.limit() - 1) {
+                return query.withArea(query.area().within(found.distanceMeters(row) + query.slackMeters()));
+            }
             if (row == contenders - 1 || verified == query.limit()) {
                 return query.withArea(query.area().within(found.distanceMeters(row)));
             }

@@ -1,5 +1,7 @@
 package org.harbinger.index.search;
 
+import org.harbinger.api.Mode;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,7 +16,7 @@ import org.junit.jupiter.api.Test;
 class NewFormsTest {
     private static final Query USUAL = TestCluster.everything();
     private static final Map<String, Query> FORMS = Map.of(
-            "demand", USUAL.withoutDemand(),
+            "demand", USUAL.withoutDemand(), "mode=any", USUAL.withLimit(5).withMode(Mode.ANY),
             "where.zone.in", USUAL.withWhereIn(Map.of("zone", List.of("a"))));
 
     @Test

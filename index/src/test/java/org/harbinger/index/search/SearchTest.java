@@ -156,7 +156,7 @@ class SearchTest {
             for (Mode mode : Mode.values()) {
                 Query query = Query.of(KIND, CITY, Range.atLeast(5), mode)
                         .withWaitMillis(0)
-                        .withLimit(mode == Mode.TOP ? 100 : 30)
+                        .withLimit(mode.isRanked() ? 100 : 30)
                         .withWhere(Map.of("third", "1"))
                         .withProjection(Projection.USUAL.withFields(Field.NAME, Field.ATTRIBUTES));
                 List<String> listed = new ArrayList<>();

@@ -1,5 +1,12 @@
 package org.harbinger.lab.baseline;
 
+import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
+import org.harbinger.api.Sensor;
+import org.harbinger.core.search.SurestMatches;
+import org.harbinger.lab.evidence.Geometry;
+
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.function.IntPredicate;
 import org.harbinger.api.Label;
@@ -14,6 +21,8 @@ import org.harbinger.lab.harness.PolicyAnswer;
  */
 final class RulePolicy implements Policy {
     private static final long LOOK_AGAIN_MILLIS = 140;
+    /** So small that a reading's age only breaks ties. */
+    private static final double TIE_A_MILLI = 1e-14;
 
     private final Rule rule;
     private final Reader reader;
@@ -21,6 +30,8 @@ final class RulePolicy implements Policy {
     private final AgeLimit age;
     private final boolean readsForAge;
     private final IntArrayList needed = new IntArrayList();
+    /** For {@code any}, all the sensors within its reach. Were those never renewed, one that had been seen not to match would be lost for good. */
+    private final IntArrayList walked = new IntArrayList();
 
     RulePolicy(Rule rule) {
         this.rule = rule;
@@ -37,7 +48,7 @@ final class RulePolicy implements Policy {
             rule.noteDemand(need);
             rule.readFor(need);
             if (readsForAge) {
-                age.readFor(need);
+                age.readFor(query.mode() == Mode.ANY ? new Rule.Need(query, walked, need.share()) : need);
             }
             answerOrWait(query, reply, rule.nowMillis() + query.waitMillis());
         } else {
@@ -60,7 +71,7 @@ final class RulePolicy implements Policy {
 
     /** Expects {@link #needed} to hold this query's sensors. */
     private void answerOrWait(Query query, PolicyAnswer reply, long deadlineMillis) {
-        boolean top = query.mode() == Mode.TOP;
+        boolean top = query.mode().isRanked();
         long leftMillis = deadlineMillis - rule.nowMillis();
         // The wait of a listing changes no read, so it matters only if the answer is scored.
         if (leftMillis > 0 && rule.readsForQueries() && (top || reply.isScored()) && isAnyInFlight()) {
@@ -88,6 +99,9 @@ final class RulePolicy implements Policy {
     }
 
     private Rule.Need need(Query query) {
+        if (query.mode() == Mode.ANY) {
+            return needOfAny(query);
+        }
         if (query.mode() != Mode.TOP) {
             nearby.scope(query.area(), needed);
             return new Rule.Need(query, needed, 1f / Math.max(1, needed.size()));
@@ -103,6 +117,37 @@ final class RulePolicy implements Policy {
                 return matches < query.limit();
             }
         });
+        return new Rule.Need(query, needed, 1f / query.limit());
+    }
+
+    /** Like the product, it needs only the surest matches within its reach. Of two last values, the newer is the surer. */
+    private Rule.Need needOfAny(Query query) {
+        IntArrayList matches = new IntArrayList();
+        DoubleArrayList meters = new DoubleArrayList();
+        walked.clear();
+        nearby.walk(query.area(), sensor -> {
+            Sensor place = reader.world().sensors().get(sensor);
+            double outside = Geometry.metersOutside(query.area(), place.lat(), place.lon());
+            if (matches.size() >= query.limit() && outside > meters.getDouble(query.limit() - 1) + query.slackMeters()) {
+                return false;
+            }
+            walked.add(sensor);
+            if (rule.probability(sensor, query.range()) > 0.5f) {
+                matches.add(sensor);
+                meters.add(outside);
+            }
+            return matches.size() < SurestMatches.contenders(query);
+        });
+        needed.clear();
+        if (matches.size() < query.limit()) {
+            needed.addAll(walked);
+        } else {
+            IntToDoubleFunction sureness = i -> rule.probability(matches.getInt(i), query.range())
+                    + TIE_A_MILLI * (double) (reader.readAtMillis(matches.getInt(i)) - rule.nowMillis());
+            for (int i : SurestMatches.choose(query, IntStream.range(0, matches.size()).toArray(), meters::getDouble, sureness)) {
+                needed.add(matches.getInt(i));
+            }
+        }
         return new Rule.Need(query, needed, 1f / query.limit());
     }
 

@@ -35,7 +35,7 @@ record HangUps(Replay replay, RandomGenerator random) {
                             Plan.pick(random, KINDS),
                             EVERYWHERE,
                             Range.atLeast(1),
-                            Plan.pick(random, List.of(Mode.values())))
+                            Plan.pick(random, List.of(Mode.RELIABLE, Mode.TOP, Mode.COUNT)))
                     .withThresholds(1, 0);
             var _ = replay.client()
                     .anyServer()

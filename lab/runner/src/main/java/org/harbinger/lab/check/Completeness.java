@@ -46,7 +46,7 @@ final class Completeness {
         if (fault == null && query.mode() != Mode.COUNT) {
             fault = faultInRows(exchange, sensors);
         }
-        if (fault == null && query.mode() != Mode.TOP) {
+        if (fault == null && !query.mode().isRanked()) {
             fault = faultInTotals(exchange);
         }
         if (fault != null) {

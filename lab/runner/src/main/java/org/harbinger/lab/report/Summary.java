@@ -52,19 +52,24 @@ final class Summary {
     private void quality() {
         ContactBook.Totals contacts = report.contacts();
         line(
-                "%n%-14s %14s %8s %8s %10s %12s %6s",
+                "%n%-18s %14s %8s %8s %10s %12s %6s",
                 "Kind", "contacts/hour", "missed", "false", "unchecked", "calibration", "tails");
         report.score()
                 .kinds()
                 .forEach((kind, score) -> line(
-                        "%-14s %14.2f %7.2f%% %7.2f%% %9.2f%% %12.3f %6.2f",
+                        "%-18s %14s %7.2f%% %7.2f%% %9.2f%% %12.3f %6.2f",
                         kind,
-                        contacts.perSensorHourByKind().getOrDefault(kind, 0.0),
+                        kind.contains(" ") ? "" : String.format(Locale.ROOT, "%.2f", contacts.perSensorHourByKind().getOrDefault(kind, 0.0)),
                         100 * score.errors().missedShare(),
                         100 * score.errors().falseShare(),
                         100 * score.unchecked().fraction(),
                         score.calibrationError(Score.Period.WHOLE_RUN),
                         score.tail().fraction()));
+        report.score().kinds().forEach((subject, score) -> {
+            if (score.form().fartherMeters().whole() > 0) {
+                line("%s: its matches are %.1f m farther than the true nearest", subject, score.form().fartherMeters().fraction());
+            }
+        });
         line(
                 "Contacts: %,d, or %.2f a sensor-hour; at most %d in an hour for a sensor, and %d a second for a gateway",
                 contacts.total(), contacts.perSensorHour(), contacts.mostInAnyHour(), contacts.peakGatewayPerS());

@@ -36,7 +36,7 @@ public record Gates(Map<String, List<Limit>> limits) {
                 "quality",
                 Stream.concat(ours.kinds().keySet().stream(), poll.kinds().keySet().stream())
                         .distinct()
-                        .flatMap(kind -> quality(kind, ours, poll).stream())
+                        .flatMap(subject -> qualityOf(subject, ours, poll).stream())
                         .toList());
         limits.put(
                 "slices",
@@ -67,6 +67,13 @@ public record Gates(Map<String, List<Limit>> limits) {
         limits.put(
                 "verification",
                 List.of(share("city", "unverified", ours.verified().rest(), 0.1, LEAST_VERIFICATION_CASES)));
+        ours.kinds().forEach((subject, score) -> {
+            Share farther = score.form().fartherMeters();
+            if (farther.whole() > 0) {
+                limits.computeIfAbsent("nearness", _ -> new ArrayList<>())
+                        .add(share(subject, "metres farther", farther, score.form().slackMeters().fraction(), LEAST_ANSWERS));
+            }
+        });
         if (!ours.arrivals().isEmpty()) {
             limits.put(
                     "arrival",
@@ -110,6 +117,14 @@ public record Gates(Map<String, List<Limit>> limits) {
 
     /** The {@code quality} gate for one kind. Baselines are tuned against this alone. */
     public static List<Limit> quality(String kind, Score ours, Score poll) {
+        return Stream.concat(ours.kinds().keySet().stream(), poll.kinds().keySet().stream())
+                .filter(subject -> Score.isSubjectOf(kind, subject))
+                .distinct()
+                .flatMap(subject -> qualityOf(subject, ours, poll).stream())
+                .toList();
+    }
+
+    private static List<Limit> qualityOf(String kind, Score ours, Score poll) {
         ErrorSums own = ours.errorsOf(kind);
         ErrorSums reference = poll.errorsOf(kind);
         List<Limit> limits = new ArrayList<>();

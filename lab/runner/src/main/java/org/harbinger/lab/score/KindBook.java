@@ -28,6 +28,8 @@ final class KindBook {
     private Share unchecked = Share.NONE;
     private Score.InStorm storm = Score.InStorm.NONE;
 
+    private Score.OfForm form = Score.OfForm.NONE;
+
     KindBook(int sensorCount) {
         this.sensorCount = sensorCount;
     }
@@ -52,6 +54,10 @@ final class KindBook {
 
     void addStorm(Share rejected, Share unchecked) {
         storm = storm.plus(new Score.InStorm(rejected, unchecked));
+    }
+
+    void addForm(Score.OfForm figures) {
+        form = form.plus(figures);
     }
 
     int[] nextCases(Range range) {
@@ -87,7 +93,7 @@ final class KindBook {
         }
 
         ErrorSums all = hours.values().stream().reduce(ErrorSums.NONE, ErrorSums::plus);
-        return new Score.OfKind(all, unchecked, errors, new Share((double) tailErrors, statedTailErrors), storm);
+        return new Score.OfKind(all, unchecked, errors, new Share((double) tailErrors, statedTailErrors), storm, form);
     }
 
     List<Slice> slices(String kind) {

@@ -1,5 +1,9 @@
 package org.harbinger.lab.score;
 
+import org.harbinger.api.Mode;
+import org.harbinger.api.Query;
+import org.harbinger.api.WireNames;
+
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -49,6 +53,29 @@ public record Score(
     }
 
     /**
+     * The figures that only some forms of query have.
+     *
+     * @param fartherMeters for {@code any}, how much farther an answer's claims are on average than the true nearest matches
+     * @param slackMeters what those answers allowed
+     */
+    public record OfForm(Share fartherMeters, Share slackMeters) {
+        static final OfForm NONE = new OfForm(Share.NONE, Share.NONE);
+
+        OfForm plus(OfForm other) {
+            return new OfForm(fartherMeters.plus(other.fartherMeters), slackMeters.plus(other.slackMeters));
+        }
+    }
+
+    /** The name under which a query is scored. An easier form has its own, such as "parking-bay any", so that it hides no errors of the rest. */
+    static String subjectOf(Query query) {
+        return query.mode() == Mode.ANY ? query.kind() + " " + WireNames.of(query.mode()) : query.kind();
+    }
+
+    static boolean isSubjectOf(String kind, String subject) {
+        return subject.equals(kind) || subject.startsWith(kind + " ");
+    }
+
+    /**
      * The quality for one kind.
      *
      * @param unchecked of live sensors in answers, outside faults and storms
@@ -56,7 +83,11 @@ public record Score(
      * @param tail among forecasts that state under a 1% chance of being wrong, the wrong ones over the stated number
      */
     public record OfKind(
-            ErrorSums errors, Share unchecked, Map<Period, Calibration> calibration, Share tail, InStorm storm) {
+            ErrorSums errors, Share unchecked, Map<Period, Calibration> calibration, Share tail, InStorm storm, OfForm form) {
+        public OfKind(ErrorSums errors, Share unchecked, Map<Period, Calibration> calibration, Share tail, InStorm storm) {
+            this(errors, unchecked, calibration, tail, storm, OfForm.NONE);
+        }
+
         /** NaN if there were too few cases. */
         public double calibrationError(Period period) {
             Calibration own = calibration.get(period);
@@ -71,7 +102,7 @@ public record Score(
                     unchecked.plus(other.unchecked),
                     both,
                     tail.plus(other.tail),
-                    storm.plus(other.storm));
+                    storm.plus(other.storm), form.plus(other.form));
         }
     }
 

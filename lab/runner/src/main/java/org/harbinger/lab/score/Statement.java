@@ -41,7 +41,7 @@ final class Statement {
                 pages.isEmpty() ? exchange.plannedMillis() : pages.getFirst().sentMillis();
         Query query = exchange.request().query();
         // Rows of a top answer are in rank order, and claiming more than were asked for earns nothing.
-        int mostClaims = query.mode() == Mode.TOP ? query.limit() : Integer.MAX_VALUE;
+        int mostClaims = query.mode().isRanked() ? query.limit() : Integer.MAX_VALUE;
         for (ReceivedPage page : pages) {
             add(page, roster.resolve(page.answer().rows()), mostClaims);
         }

@@ -52,7 +52,7 @@ final class Mix {
         Query query = plain.withWaitMillis(line.waitMillis().orElse(plain.waitMillis()))
                 .withLimit(line.limit().orElse(plain.limit()))
                 .withThresholds(confidence, Math.min(confidence, plain.rejectBelow()))
-                .withSlackMeters(line.slackMeters().orElse(0))
+                .withSlackMeters(line.slackMeters().orElse(plain.slackMeters()))
                 .withMaxAgeSeconds(
                         line.maxAgeSeconds().isPresent() ? line.maxAgeSeconds().getAsInt() : null);
         if (!line.leadSeconds().isEmpty()) {
