@@ -35,7 +35,7 @@ export class Delivery {
    * @param {Answer} answer
    */
   deliver(ticket, query, answer) {
-    for (const candidate of answer.candidates) this.#keepRising(ticket, query, candidate);
+    for (const candidate of rowsOf(answer)) this.#keepRising(ticket, query, candidate);
     this.abandon(ticket);
     demoteExpired(query, answer);
     return answer;
@@ -133,7 +133,8 @@ function withholdReading(candidate) {
  * @returns {boolean} whether anything changed
  */
 export function demoteExpired(query, answer, atMs = nowMs()) {
-  const expired = answer.candidates.filter(
+  const groupOf = new Map(answer.groups?.map((group) => [group.best.id, group]));
+  const expired = rowsOf(answer).filter(
     (candidate) => candidate.label === "verified-match" && (candidate.verified_until_ms ?? atMs) <= atMs,
   );
   for (const candidate of expired) {
@@ -145,9 +146,11 @@ export function demoteExpired(query, answer, atMs = nowMs()) {
     delete candidate.verified_for_ms;
     delete candidate.verified_until_ms;
     // Later pages carry the first page's counts, which need not include this row as verified.
-    if (query.cursor === undefined && answer.counts.verified_match > 0) {
-      answer.counts.verified_match--;
-      answer.counts[predicted ? "predicted_match" : "unchecked"]++;
+    for (const counts of [answer.counts, groupOf.get(candidate.id)?.counts]) {
+      if (query.cursor === undefined && counts && counts.verified_match > 0) {
+        counts.verified_match--;
+        counts[predicted ? "predicted_match" : "unchecked"]++;
+      }
     }
   }
   if ((answer.counted_until_ms ?? Infinity) > atMs) return expired.length > 0;
@@ -156,6 +159,11 @@ export function demoteExpired(query, answer, atMs = nowMs()) {
   delete answer.counted_until_ms;
   answer.counts.verified_match -= unlisted;
   answer.counts.unchecked += unlisted;
+  for (const { counts, best } of answer.groups ?? []) {
+    const listed = best.label === "verified-match" ? 1 : 0;
+    counts.unchecked += counts.verified_match - listed;
+    counts.verified_match = listed;
+  }
   return expired.length + unlisted > 0;
 }
 
@@ -163,8 +171,17 @@ export function demoteExpired(query, answer, atMs = nowMs()) {
  * How many of the verified matches in an answer's counts are not among its rows.
  * @param {Answer} answer
  */
-export function onlyCounted({ counts, candidates }) {
-  return Math.max(0, counts.verified_match - candidates.filter(({ label }) => label === "verified-match").length);
+export function onlyCounted(answer) {
+  const listed = rowsOf(answer).filter(({ label }) => label === "verified-match");
+  return Math.max(0, answer.counts.verified_match - listed.length);
+}
+
+/**
+ * An answer's candidates, or its groups' best rows.
+ * @param {Answer} answer
+ */
+export function rowsOf({ candidates, groups }) {
+  return groups ? /** @type {Candidate[]} */ (groups.map(({ best }) => best)) : candidates;
 }
 
 /**

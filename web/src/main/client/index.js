@@ -1,5 +1,5 @@
 /** @import { Answer, Estimate, Kind, Options, Overview, Query, WatchEvent } from "./types.js" */
-import { Delivery, onlyCounted } from "./delivery.js";
+import { Delivery, onlyCounted, rowsOf } from "./delivery.js";
 import { HarbingerError, Servers } from "./servers.js";
 import { Watch } from "./watch.js";
 
@@ -46,7 +46,7 @@ export class HarbingerClient {
     try {
       const { body, headers, sentMs } = await this.#servers.get({ path, posted, waitMs, isComplete, signal });
       body.kind_max_age_s = Number(headers.get("harbinger-max-age")) || 0;
-      for (const candidate of /** @type {Answer} */ (body).candidates) {
+      for (const candidate of rowsOf(body)) {
         if (candidate.verified_for_ms !== undefined) candidate.verified_until_ms = sentMs + candidate.verified_for_ms;
       }
       // A count that comes with no time verifies nothing. Later pages only repeat the first one's totals.
@@ -188,7 +188,8 @@ function parameters(pairs) {
  * @param {Query} query
  * @param {Answer} body
  */
-function requireRows({ mode, cursor, rejected }, body) {
+function requireRows({ mode, cursor, rejected, limit }, body) {
+  if (mode === "groups") return requireGroups(limit, body);
   if (!Array.isArray(body.candidates)) throw new TypeError("the reply is not an answer");
   const { in_scope, rejected: unlikely } = body.counts;
   const rows = body.candidates.length + (rejected === "count" ? unlikely : body.rejected.length);
@@ -199,6 +200,18 @@ function requireRows({ mode, cursor, rejected }, body) {
   }
   const onePage = mode !== "count" && cursor === undefined && !body.next;
   if (onePage && body.complete && rows < in_scope) throw new TypeError(`it counts ${in_scope} rows, and has ${rows}`);
+  return body;
+}
+
+/**
+ * Without a limit, every sensor is in a group.
+ * @param {number | undefined} limit
+ * @param {Answer} body
+ */
+function requireGroups(limit, body) {
+  if (!Array.isArray(body.groups)) throw new TypeError("the reply has no groups");
+  const grouped = body.groups.reduce((sum, group) => sum + group.counts.in_scope, 0);
+  if (limit === undefined && grouped !== body.counts.in_scope) throw new TypeError("its groups do not add up to its counts");
   return body;
 }
 

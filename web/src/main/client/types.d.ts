@@ -18,7 +18,11 @@ export interface Query {
   in_s?: number;
   /** Or about a time in the next hour. */
   at?: Date | string;
-  mode?: "reliable" | "any" | "top" | "count";
+  mode?: "reliable" | "any" | "top" | "count" | "groups";
+  /** With mode "groups": the attribute whose values are the groups. */
+  group_by?: string;
+  /** With mode "groups" (1 by default) or "count": the answer has the chance of at least this many matches. */
+  at_least?: number;
   wait_ms?: number;
   confidence?: number;
   reject_below?: number;
@@ -75,7 +79,21 @@ export interface Rejected extends Partial<Pick<Candidate, "lat" | "lon" | "expec
   probability: number | null;
 }
 
+/** The sensors in scope that have one value of the `group_by` attribute. Its place is that of the most central of them. */
+export interface Group extends Pick<Answer, "counts" | "expected_matches" | "complete">, Pick<Candidate, "lat" | "lon" | "distance_m" | "along_m"> {
+  /** Null for the sensors that lack the attribute. */
+  key: string | null;
+  /** That at least `at_least` of them match. Null if too few have any evidence. */
+  probability: number | null;
+  /** Its surest match. */
+  best: Omit<Candidate, "label"> & { label: Label | "rejected" };
+}
+
 export interface Answer {
+  /** With mode "groups", in place of `candidates` and `rejected`. */
+  groups?: Group[];
+  /** For a count with `at_least`. */
+  probability?: number | null;
   candidates: Candidate[];
   rejected: Rejected[];
   counts: Record<"in_scope" | "verified_match" | "predicted_match" | "unchecked" | "rejected", number>;

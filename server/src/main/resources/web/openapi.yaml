@@ -28,12 +28,12 @@ paths:
       - {name: gt, in: query, schema: {type: number}, description: "A match is above this value"}
       - {name: lte, in: query, schema: {type: number}, description: "A match has at most this value"}
       - {name: lt, in: query, schema: {type: number}, description: "A match is below this value"}
-      - {name: mode, in: query, schema: {enum: [reliable, any, top, count], default: reliable}, description: "reliable lists every sensor of the kind in the area, any lists the surest matches that are about as near as the nearest, top lists the nearest matches, and count gives only totals."}
+      - {name: mode, in: query, schema: {enum: [reliable, any, top, count, groups], default: reliable}, description: "reliable lists every sensor of the kind in the area, any lists the surest matches that are about as near as the nearest, top lists the nearest matches, count gives only totals, and groups gives the chance that each group of sensors has enough matches. groups takes at most 10000 sensors in scope."}
       - {name: wait_ms, in: query, schema: {type: integer, minimum: 0, maximum: 4000}, description: "How long the search may wait for sensors to reply. The default is 1000, or 0 for count."}
       - {name: confidence, in: query, schema: {type: number, exclusiveMinimum: 0, maximum: 1, default: 0.9}, description: "A forecast with at least this probability is a predicted match. With 1, a search that may wait neither accepts nor rejects on a forecast. In top, a row that is unchecked for any reason but budget is then late. Each verified match among the next limit + 20 sensors, the best first, replaces the worst late row. A lone late row with a probability of at least 0.99 stays. Rows are always in rank order."}
       - {name: reject_below, in: query, schema: {type: number, minimum: 0, maximum: 1, default: 0.1}, description: "A sensor with a lower probability is rejected. With 0 none is, and an unlikely sensor is unchecked, with its low probability."}
       - {name: max_age_s, in: query, schema: {type: integer, minimum: 1, maximum: 31536000}, description: "A sensor whose last reading is older is read, or else is unchecked. The default is the kind's. A lower one spends the app's allowance for verification."}
-      - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000}, description: "For top and any, the number of matches, which is 10 by default, and at most 1000 for any. Otherwise the sensors on a page, 10000 by default."}
+      - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000}, description: "For top and any, the number of matches, which is 10 by default, and at most 1000 for any. For groups, one under 10000 asks for only so many of the nearest groups whose probability reaches the confidence. Otherwise the sensors on a page, 10000 by default."}
       - {name: slack_m, in: query, schema: {type: number, minimum: 0}, description: "For any, where it is 25 by default, and for top in an area that is ranked by distance, where it is 0. Take a match up to this many metres farther than the nearest, if that spares a read."}
       - {name: cursor, in: query, schema: {type: string}, description: "Where the page starts. It comes in the previous page's `next`."}
       - {name: format, in: query, schema: {enum: [json, geojson, binary, packed]}, description: "Overrides Accept. All but binary round coordinates to nine places and distances down to centimetres. Binary ignores `fields`."}
@@ -43,6 +43,8 @@ paths:
       - {name: rejected, in: query, schema: {enum: [list, places, count], default: list}, description: "count leaves out the list of rejected sensors. places gives them their lat and lon; the binary forms need it even if fields names those."}
       - {name: where, in: query, schema: {type: string}, description: 'Only sensors with all of these attributes, as a JSON object such as {"accessible": "yes"}. They are compared exactly. By hand, `where.accessible=yes` is shorter and means the same. A list takes any of its values, as in {"zone": ["a", "b"]} or `where.zone.in=a,b`. Lists may have 100 values and 2,048 bytes in all.'}
       - {name: demand, in: query, schema: {enum: [usual, none], default: usual}, description: "With none, it causes no read, now or later, and so never waits."}
+      - {name: group_by, in: query, schema: {type: string}, description: "Required for groups: the attribute whose values are the groups"}
+      - {name: at_least, in: query, schema: {type: integer, minimum: 1, maximum: 100000000}, description: "For groups, where it is 1 by default, and for count. The answer has the probability of at least this many matches."}
     get:
       operationId: search
       tags: [Search]
@@ -904,12 +906,14 @@ components:
       required: [counts, expected_matches, complete, missing, next, sent_at]
       if: {required: [type]}
       then: {required: [features], not: {required: [candidates]}}
-      else: {required: [candidates], not: {required: [features]}}
+      else: {if: {required: [groups]}, then: {not: {required: [candidates]}}, else: {required: [candidates]}, not: {required: [features]}}
       properties:
         type: {const: FeatureCollection}
         features: {type: array, items: {$ref: "#/components/schemas/Feature"}}
         candidates: {type: array, items: {$ref: "#/components/schemas/Candidate"}, description: "The sensors that are not rejected. Only top and any put them in rank order."}
         rejected: {type: array, items: {$ref: "#/components/schemas/Rejected"}}
+        groups: {type: array, items: {$ref: "#/components/schemas/SensorGroup"}, description: "For mode=groups, in place of candidates and rejected. The nearest comes first, or the likeliest in an area without distances. In GeoJSON they are the features' properties."}
+        probability: {type: [number, "null"], minimum: 0, maximum: 1, description: "For a count with at_least: the chance of at least so many matches. Null if too few sensors have any evidence."}
         counts: {$ref: "#/components/schemas/Counts"}
         expected_matches: {type: number, description: "The sum of the probabilities behind the counts"}
         complete: {type: boolean, description: "False if a shard could not confirm that it was current, or gave no answer. Later pages of that listing are then incomplete too."}
@@ -920,6 +924,21 @@ components:
         page_rows: {type: integer, description: "On one page of several, how many rows it lists"}
         forecast_for: {type: string, format: date-time, description: "Only with in_s or at: the time that the probabilities are for. Every page has the first page's. Nothing is then verified."}
         sent_at: {type: string, format: date-time}
+    SensorGroup:
+      type: object
+      description: The sensors in scope that have one value of the group_by attribute
+      required: [key, probability, expected_matches, counts, complete, lat, lon, best]
+      properties:
+        key: {type: [string, "null"], description: "That value. Null for the sensors that lack the attribute."}
+        probability: {type: [number, "null"], minimum: 0, maximum: 1, description: "The chance that at least at_least of them match. One with no evidence counts as no match. Null if too few have any."}
+        expected_matches: {type: number}
+        counts: {$ref: "#/components/schemas/Counts"}
+        complete: {type: boolean, description: "False whenever the answer is incomplete, since any group may have sensors in a missing part"}
+        lat: {type: number, description: "Of its most central sensor"}
+        lon: {type: number}
+        distance_m: {type: number, description: "Only for a circle"}
+        along_m: {type: number, description: "Only for a route"}
+        best: {$ref: "#/components/schemas/Candidate"}
     WatchChange:
       type: object
       required: [candidates, rejected, left]
@@ -955,7 +974,7 @@ components:
       required: [id]
       properties:
         id: {type: string}
-        label: {enum: [verified-match, predicted-match, unchecked], description: "A sensor is unchecked, however sure its forecast is, after two misses in a row, while stuck, and when unread for max_age_s"}
+        label: {enum: [verified-match, predicted-match, unchecked, rejected], description: "Only a group's best row can be rejected. A sensor is unchecked, however sure its forecast is, after two misses in a row, while stuck, and when unread for max_age_s"}
         reason: {enum: [budget, gateway-busy, no-reply, not-waited, not-worth-a-read, no-model, shard-unavailable], description: "Why an unchecked sensor was not read. `budget` includes the few seconds of rest after each read, an app's spent allowance of reads, and a paused sensor or gateway. In a complete answer, shard-unavailable means that the shard could not start a read just then."}
         verified_for_ms: {type: integer, description: "How long it stays verified, counted from when the request reached the server. It passes 5000 if the search waited for the reading."}
         probability: {type: [number, "null"], minimum: 0, maximum: 1, description: "The forecast probability of a match, from 0.0001 to 0.9999, rounded down to four places. It is 0 if the sensor is out of service, and null if there is no evidence. A verified entry has one to fall back on."}

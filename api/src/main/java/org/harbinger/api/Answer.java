@@ -1,5 +1,6 @@
 package org.harbinger.api;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +65,7 @@ public record Answer(
      */
     public Answer demoteExpired(Query query, long nowNanos) {
         Counts updated = counts;
+        Extras rest = extras.groups().isEmpty() ? extras : extras.withGroups(groupsAt(query, nowNanos));
         for (int row = rows.nextVerified(0); row < rows.size(); row = rows.nextVerified(row + 1)) {
             // Later pages carry the first page's counts, which need not include this row as verified.
             if (rows.demoteIfExpired(row, query, kindMaxAgeSeconds, nowNanos)
@@ -89,7 +91,26 @@ public record Answer(
                 until,
                 kindMaxAgeSeconds,
                 forecastForMillis,
-                extras);
+                rest);
+    }
+
+    /** The groups, with their counts changed as {@link #demoteExpired} is about to change the totals. */
+    private List<SensorGroup> groupsAt(Query query, long nowNanos) {
+        boolean countedRanOut = countedUntilNanos.isPresent() && countedUntilNanos.getAsLong() - nowNanos <= 0;
+        List<SensorGroup> groups = new ArrayList<>(extras.groups().size());
+        for (SensorGroup group : extras.groups()) {
+            int best = group.best();
+            int listed = rows.label(best) == Label.VERIFIED_MATCH ? 1 : 0;
+            int lapsed = countedRanOut ? group.counts().verifiedMatch() - listed : 0;
+            Counts own = group.counts().plus(Label.VERIFIED_MATCH, -lapsed).plus(Label.UNCHECKED, lapsed);
+            long agoNanos = nowNanos - rows.verifiedUntilNanos(best);
+            if (listed > 0 && agoNanos >= 0) {
+                own = own.plus(Label.VERIFIED_MATCH, -1)
+                        .plus(query.labelOnExpiry(rows.probability(best), agoNanos, kindMaxAgeSeconds), 1);
+            }
+            groups.add(group.with(own, best));
+        }
+        return groups;
     }
 
     /** This answer, whose verified matches that are counted and not listed may run out at {@code nanos}. */

@@ -1,20 +1,31 @@
 package org.harbinger.api;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The members that only some answers have.
  *
  * @param warnings sentences for the app's developer, about a query that was valid but is probably not what was meant
+ * @param probability for a count with {@link Query#atLeast}, the chance of so many matches. NaN if too few sensors have any evidence.
+ * @param groups for {@link Mode#GROUPS}. The answer's rows are then each group's best.
  */
-public record Extras(List<String> warnings) {
-    public static final Extras NONE = new Extras(List.of());
+public record Extras(List<String> warnings, @Nullable Float probability, List<SensorGroup> groups) {
+    public static final Extras NONE = new Extras(List.of(), null, List.of());
 
     public boolean isEmpty() {
         return equals(NONE);
     }
 
     public Extras withWarnings(List<String> warnings) {
-        return new Extras(warnings);
+        return new Extras(warnings, probability, groups);
+    }
+
+    public Extras withProbability(@Nullable Float probability) {
+        return new Extras(warnings, probability, groups);
+    }
+
+    public Extras withGroups(List<SensorGroup> groups) {
+        return new Extras(warnings, probability, groups);
     }
 }

@@ -9,7 +9,9 @@ public enum Mode {
     /** Totals only. */
     COUNT,
     /** The surest matches among those that are about as near as the nearest. It takes far fewer reads than {@link #TOP}. */
-    ANY;
+    ANY,
+    /** For each value of an attribute, the chance that enough of its sensors match. See {@link Query#withGroupBy}. */
+    GROUPS;
 
     /** Whether it lists only a few matches, in order. */
     public boolean isRanked() {

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param later the time that the chances are for; null for now. Nothing is verified for a later time.
  * @param whereIn only sensors with one of the given values for each of these keys are in scope
  * @param makesDemand false if it must cause no read, now or later. It then never waits.
+ * @param groupBy in {@link Mode#GROUPS}, the attribute whose values are the groups
+ * @param atLeast how many matches are enough, in a group or in the whole scope of a count; 0 if no such chance is asked for
  */
 public record Query(
         String kind,
@@ -38,13 +40,16 @@ public record Query(
         double slackMeters,
         @Nullable LaterTime later,
         Choices whereIn,
-        boolean makesDemand) {
+        boolean makesDemand,
+        @Nullable String groupBy,
+        int atLeast) {
     public static final int DEFAULT_WAIT_MILLIS = 1000;
     public static final int MAX_WAIT_MILLIS = 4000;
     public static final double DEFAULT_CONFIDENCE = 0.9;
     public static final double DEFAULT_REJECT_BELOW = 0.1;
     public static final int DEFAULT_TOP_LIMIT = 10;
     public static final int MAX_LIMIT = 10_000;
+    public static final int MAX_AT_LEAST = 100_000_000;
     public static final int MAX_ANY_LIMIT = 1_000;
     public static final double DEFAULT_ANY_SLACK_METERS = 25;
 
@@ -76,6 +81,20 @@ public record Query(
                         "cannot be used together with where." + key);
             }
         }
+        Refusal.require(groupBy == null || mode == Mode.GROUPS, "group_by", "works only with mode=groups");
+        Refusal.require(groupBy == null || Attributes.allows(groupBy, ""), "group_by", "names no possible attribute");
+        Refusal.require(atLeast >= 0 && atLeast <= MAX_AT_LEAST, "at_least", "must be from 1 to 100000000");
+        Refusal.require(
+                atLeast == 0 || mode == Mode.GROUPS || mode == Mode.COUNT,
+                "at_least",
+                "works only with mode=groups or mode=count");
+        if (mode == Mode.GROUPS) {
+            Refusal.require(
+                    confidence < 1, "confidence", "must be under 1 with mode=groups; use mode=top to verify sensors");
+            atLeast = Math.max(1, atLeast);
+            // A group's best row may be a rejected one.
+            projection = new Projection(projection.fieldBits(), true);
+        }
         waitMillis = makesDemand ? waitMillis : 0;
     }
 
@@ -105,7 +124,9 @@ public record Query(
                 mode == Mode.ANY ? DEFAULT_ANY_SLACK_METERS : 0,
                 null,
                 Choices.NONE,
-                true);
+                true,
+                null,
+                0);
     }
 
     public static Query of(String kind, Area area, Range range, Mode mode) {
@@ -125,11 +146,13 @@ public record Query(
         return with(draft -> draft.area = area);
     }
 
-    /** The same sensors, asked about in another mode. It has no slack. */
+    /** The same sensors, asked about in another mode. It has no slack and no groups. */
     public Query withMode(Mode mode) {
         return with(draft -> {
             draft.mode = mode;
             draft.slackMeters = 0;
+            draft.groupBy = null;
+            draft.atLeast = 0;
         });
     }
 
@@ -176,11 +199,26 @@ public record Query(
 
     /** The attributes that it names, each once. */
     public List<String> attributeKeys() {
-        if (where.isEmpty() && whereIn.isEmpty()) {
+        if (where.isEmpty() && whereIn.isEmpty() && groupBy == null) {
             return List.of();
         }
-        return Stream.concat(where.keySet().stream(), whereIn.byKey().keySet().stream())
+        return Stream.of(where.keySet().stream(), whereIn.byKey().keySet().stream(), Stream.ofNullable(groupBy))
+                .flatMap(keys -> keys)
+                .distinct()
                 .toList();
+    }
+
+    public Query withGroupBy(String key) {
+        return with(draft -> draft.groupBy = key);
+    }
+
+    public Query withAtLeast(int matches) {
+        return with(draft -> draft.atLeast = matches);
+    }
+
+    /** Whether it wants only the first {@code limit} groups that are likely enough, and not all. */
+    public boolean ranksGroups() {
+        return mode == Mode.GROUPS && limit < MAX_LIMIT;
     }
 
     public Query withSlackMeters(double slackMeters) {
@@ -222,6 +260,11 @@ public record Query(
         Choices whereIn = whereIn();
         boolean makesDemand = makesDemand();
 
+        @Nullable
+        String groupBy = groupBy();
+
+        int atLeast = atLeast();
+
         Query toQuery() {
             return new Query(
                     kind,
@@ -239,7 +282,9 @@ public record Query(
                     slackMeters,
                     later,
                     whereIn,
-                    makesDemand);
+                    makesDemand,
+                    groupBy,
+                    atLeast);
         }
     }
 

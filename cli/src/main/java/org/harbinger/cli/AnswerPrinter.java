@@ -5,6 +5,7 @@ import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.harbinger.api.Answer;
@@ -14,11 +15,19 @@ import org.harbinger.api.Mode;
 import org.harbinger.api.Probabilities;
 import org.harbinger.api.Query;
 import org.harbinger.api.Rows;
+import org.harbinger.api.SensorGroup;
 import org.harbinger.api.WireNames;
 
 /** Prints a search's pages as one table and its totals. A long one takes seconds, so a match is judged as its line is written. */
 record AnswerPrinter(Query query, LongSupplier nanoTime, PrintStream out) {
     void print(List<Answer> pages) {
+        if (query.mode() == Mode.GROUPS) {
+            printGroups(pages.getFirst());
+            printTotals(
+                    pages.getFirst(),
+                    pages.getFirst().demoteExpired(query, nanoTime.getAsLong()).counts());
+            return;
+        }
         Rows rows = new Rows(0);
         pages.forEach(page -> rows.addAll(page.rows()));
         Table table = new Table(
@@ -41,9 +50,7 @@ record AnswerPrinter(Query query, LongSupplier nanoTime, PrintStream out) {
                                 WireNames.of(Label.PREDICTED_MATCH).length(),
                                 () -> labelNow(rows, row, pages.getFirst().kindMaxAgeSeconds()))
                         : label(rows, row),
-                Float.isNaN(rows.probability(row))
-                        ? ""
-                        : String.format(Locale.ROOT, "%.4f", Probabilities.tenThousandths(rows.probability(row)) / 1e4),
+                chance(rows.probability(row)),
                 rows.hasReading(row) ? rows.value(row) : "",
                 rows.ageSeconds(row) == Rows.NO_AGE ? "" : rows.ageSeconds(row)));
         if (!candidates.isEmpty()) {
@@ -53,6 +60,43 @@ record AnswerPrinter(Query query, LongSupplier nanoTime, PrintStream out) {
         Counts counts = query.mode() == Mode.COUNT
                 ? first.demoteExpired(query, nanoTime.getAsLong()).counts()
                 : rows.counts();
+        printTotals(first, counts);
+        Float enough = first.extras().probability();
+        if (enough != null) {
+            out.println("The chance of at least " + query.atLeast() + " is "
+                    + (enough.isNaN() ? "unknown" : chance(enough)));
+        }
+    }
+
+    private static String chance(float probability) {
+        return Float.isNaN(probability)
+                ? ""
+                : String.format(Locale.ROOT, "%.4f", Probabilities.tenThousandths(probability) / 1e4);
+    }
+
+    private void printGroups(Answer answer) {
+        Table table = new Table(
+                "key",
+                query.area().measuresAlong() ? "along_m" : "distance_m",
+                "probability",
+                "expected",
+                "sensors",
+                "best");
+        for (SensorGroup group : answer.extras().groups()) {
+            table.add(
+                    Objects.requireNonNullElse(group.key(), "(none)"),
+                    Double.isNaN(group.distanceMeters()) ? "" : Math.round(group.distanceMeters()),
+                    chance(group.probability()),
+                    String.format(Locale.ROOT, "%.1f", group.expectedMatches()),
+                    group.counts().inScope(),
+                    answer.rows().id(group.best()));
+        }
+        if (!answer.extras().groups().isEmpty()) {
+            table.print(out);
+        }
+    }
+
+    private void printTotals(Answer first, Counts counts) {
         out.printf(
                 Locale.ROOT,
                 "%d %s: %d verified, %d predicted, %d unchecked, %d rejected; about %.1f match%s%n",

@@ -33,10 +33,18 @@ final class QueryOptions {
             List.of("lt", "VALUE", "Below."),
             List.of("in_s", "SECONDS", "Ask about this much later, up to 3600. Nothing is then verified."),
             List.of("at", "TIME", "Or about a time in the next hour, such as 2027-01-04T08:15:00Z."),
-            List.of("mode", "MODE", "reliable (every sensor; the default), any (sure matches nearby), top (the nearest matches) or count."),
-            List.of("limit", "N", "How many matches any or top finds."),
+            List.of(
+                    "mode",
+                    "MODE",
+                    "reliable (every sensor; the default), any (sure matches nearby), top (the nearest matches), count or groups."),
+            List.of("group_by", "KEY", "With --mode groups, the attribute whose values are the groups."),
+            List.of("at_least", "N", "With --mode groups or count, gives the chance of at least this many matches."),
+            List.of("limit", "N", "How many matches any or top finds, or how many likely groups."),
             List.of("wait_ms", "MS", "How long to wait for sensors, from 0 to 4000."),
-            List.of("slack_m", "METERS", "With --mode any (default 25) or top, take a match this much farther if that spares a read."),
+            List.of(
+                    "slack_m",
+                    "METERS",
+                    "With --mode any (default 25) or top, take a match this much farther if that spares a read."),
             List.of("max_age_s", "SECONDS", "Read a sensor whose last reading is older, or else leave it unchecked."),
             List.of("where", "KEY=VALUE,...", "Only sensors with these attributes. KEY.in=A,B takes either value."),
             List.of("demand", "DEMAND", "none causes no read, now or later."),
@@ -55,7 +63,7 @@ final class QueryOptions {
     static final class OfWatch implements CommandLine.IModelTransformer {
         @Override
         public CommandSpec transform(CommandSpec spec) {
-            return addAllBut(List.of("mode", "limit", "wait_ms", "slack_m"), spec);
+            return addAllBut(List.of("mode", "limit", "wait_ms", "slack_m", "group_by", "at_least"), spec);
         }
     }
 

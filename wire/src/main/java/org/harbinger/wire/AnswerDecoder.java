@@ -29,10 +29,21 @@ public final class AnswerDecoder {
         Answer answer = decode(format, bytes, length, sentNanos);
         Counts counts = answer.counts();
         int listed = counts.inScope() - (query.projection().listsRejected() ? 0 : counts.rejected());
-        boolean onePage = query.mode() != Mode.COUNT && query.cursor() == null && answer.nextCursor() == null;
+        boolean onePage = query.mode() != Mode.COUNT
+                && query.mode() != Mode.GROUPS
+                && query.cursor() == null
+                && answer.nextCursor() == null;
         if (onePage && answer.complete() && answer.rows().size() < listed) {
             throw new MalformedAnswerException(
                     "it counts " + listed + " rows, and has " + answer.rows().size());
+        }
+        if (query.mode() == Mode.GROUPS
+                && !query.ranksGroups()
+                && answer.extras().groups().stream()
+                                .mapToInt(group -> group.counts().inScope())
+                                .sum()
+                        != counts.inScope()) {
+            throw new MalformedAnswerException("its groups do not add up to its counts");
         }
         return answer;
     }

@@ -1,36 +1,131 @@
 package org.harbinger.wire;
 
+import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.harbinger.api.Answer;
+import org.harbinger.api.Counts;
 import org.harbinger.api.Extras;
+import org.harbinger.api.Probabilities;
+import org.harbinger.api.Rows;
+import org.harbinger.api.SensorGroup;
 import tools.jackson.databind.JsonNode;
 
-/** An answer's {@link Extras} as JSON. The binary forms hold the same text. */
+/** An answer's {@link Extras} as JSON. The binary forms hold the same text, in which a group's best row has only its id. */
 final class ExtrasJson {
     private ExtrasJson() {}
 
-    /** Its members, each after a comma. */
+    /** Its members but for the groups, each after a comma. */
     static String members(Extras extras) {
-        return extras.warnings().isEmpty() ? "" : ",\"warnings\":" + Json.MAPPER.writeValueAsString(extras.warnings());
+        Float probability = extras.probability();
+        String chance = probability == null ? "" : ",\"probability\":" + chance(probability);
+        return extras.warnings().isEmpty()
+                ? chance
+                : chance + ",\"warnings\":" + Json.MAPPER.writeValueAsString(extras.warnings());
     }
 
-    static byte[] object(Extras extras) {
-        return ("{" + members(extras).substring(1) + "}").getBytes(StandardCharsets.UTF_8);
+    static byte[] object(Answer answer) {
+        StringBuilder json = new StringBuilder("{\"groups\":[");
+        String comma = "";
+        for (SensorGroup group : answer.extras().groups()) {
+            openGroup(json.append(comma), group, answer.complete(), "distance_m");
+            json.append("{\"id\":")
+                    .append(quoted(answer.rows().id(group.best())))
+                    .append("}}");
+            comma = ",";
+        }
+        return json.append(']')
+                .append(members(answer.extras()))
+                .append('}')
+                .toString()
+                .getBytes(StandardCharsets.UTF_8);
     }
 
-    /** Reads what {@link #object} wrote. */
-    static Extras read(byte[] object) {
+    /** Writes a group up to the value of its last member, which is its best row. */
+    static void openGroup(StringBuilder json, SensorGroup group, boolean complete, String distanceName) {
+        json.append("{\"key\":").append(group.key() == null ? "null" : quoted(group.key()));
+        json.append(",\"probability\":").append(chance(group.probability()));
+        json.append(",\"expected_matches\":").append(Math.rint(group.expectedMatches() * 1e3) / 1e3);
+        json.append(",\"counts\":").append(JsonSyntax.counts(group.counts()));
+        json.append(",\"complete\":").append(complete);
+        json.append(",\"lat\":").append(group.lat()).append(",\"lon\":").append(group.lon());
+        if (!Double.isNaN(group.distanceMeters())) {
+            json.append(",\"")
+                    .append(distanceName)
+                    .append("\":")
+                    .append(Math.floor(group.distanceMeters() * 100) / 100);
+        }
+        json.append(",\"best\":");
+    }
+
+    private static String quoted(String text) {
+        return Json.MAPPER.writeValueAsString(text);
+    }
+
+    private static String chance(float probability) {
+        return Float.isNaN(probability)
+                ? "null"
+                : BigDecimal.valueOf(Probabilities.tenThousandths(probability), 4)
+                        .stripTrailingZeros()
+                        .toPlainString();
+    }
+
+    /** Reads what {@link #object} wrote, for an answer that has these rows. */
+    static Extras read(byte[] object, Rows rows) {
+        JsonNode members = Json.MAPPER.readTree(object);
         Extras extras = Extras.NONE;
-        for (Map.Entry<String, JsonNode> member : Json.MAPPER.readTree(object).properties()) {
+        for (Map.Entry<String, JsonNode> member : members.properties()) {
             extras = with(extras, member.getKey(), member.getValue());
         }
-        return extras;
+        if (members.required("groups").isEmpty()) {
+            return extras;
+        }
+        Map<String, Integer> rowsById = new HashMap<>();
+        for (int row = 0; row < rows.size(); row++) {
+            rowsById.put(rows.id(row), row);
+        }
+        return extras.withGroups(members.required("groups")
+                .valueStream()
+                .map(group -> group(
+                        group,
+                        Objects.checkIndex(
+                                rowsById.getOrDefault(
+                                        group.required("best").required("id").stringValue(), -1),
+                                rows.size())))
+                .toList());
     }
 
-    /** Adds one member of an answer, unless it is none of these. */
+    /** Adds one member of an answer, unless it is none of those that {@link #members} writes. */
     static Extras with(Extras extras, String name, JsonNode value) {
-        return name.equals("warnings") ? extras.withWarnings(texts(value)) : extras;
+        return switch (name) {
+            case "warnings" -> extras.withWarnings(texts(value));
+            case "probability" -> extras.withProbability(chanceIn(value));
+            default -> extras;
+        };
+    }
+
+    static SensorGroup group(JsonNode group, int best) {
+        JsonNode counts = group.required("counts");
+        return new SensorGroup(
+                group.required("key").stringValue(null),
+                chanceIn(group.required("probability")),
+                group.required("expected_matches").doubleValue(),
+                new Counts(
+                        counts.required("verified_match").intValue(),
+                        counts.required("predicted_match").intValue(),
+                        counts.required("unchecked").intValue(),
+                        counts.required("rejected").intValue()),
+                group.required("lat").doubleValue(),
+                group.required("lon").doubleValue(),
+                group.path(group.has("along_m") ? "along_m" : "distance_m").doubleValue(Double.NaN),
+                best);
+    }
+
+    private static float chanceIn(JsonNode value) {
+        return value.isNull() ? Float.NaN : (float) value.doubleValue();
     }
 
     private static List<String> texts(JsonNode list) {

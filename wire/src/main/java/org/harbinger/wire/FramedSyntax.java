@@ -108,7 +108,7 @@ abstract class FramedSyntax implements AnswerSyntax {
         }
         // They come last, where a reader of 0.4.0 passes over them.
         if (!answer.extras().isEmpty()) {
-            byte[] extras = ExtrasJson.object(answer.extras());
+            byte[] extras = ExtrasJson.object(answer);
             out.reserve(extras.length);
             out.put(extras);
         }
@@ -197,7 +197,7 @@ abstract class FramedSyntax implements AnswerSyntax {
                 answer = answer.countedUntil(AnswerDecoder.verifiedUntilNanos(sentNanos, in.getInt()));
             }
             return in.hasRemaining()
-                    ? answer.withExtras(ExtrasJson.read(Arrays.copyOfRange(bytes, in.position(), end)))
+                    ? answer.withExtras(ExtrasJson.read(Arrays.copyOfRange(bytes, in.position(), end), answer.rows()))
                     : answer;
         } catch (BufferUnderflowException
                 | IndexOutOfBoundsException

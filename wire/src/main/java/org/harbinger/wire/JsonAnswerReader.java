@@ -20,6 +20,7 @@ import org.harbinger.api.Label;
 import org.harbinger.api.Reason;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Rows;
+import org.harbinger.api.SensorGroup;
 import org.harbinger.api.ValueEstimate;
 import org.harbinger.api.WatchEvent;
 import org.harbinger.api.WireNames;
@@ -32,6 +33,7 @@ import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.ObjectReader;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Streams a JSON answer into {@link Rows}. It skips members that it does not know, so that servers can add some. */
 final class JsonAnswerReader {
@@ -151,7 +153,11 @@ final class JsonAnswerReader {
                 case "counted_for_ms" -> countedForMillis = in.getIntValue();
                 case "forecast_for" -> forecastFor = OptionalLong.of(time());
                 case "sent_at" -> sentAtMillis = time();
-                case "warnings" -> extras = ExtrasJson.with(extras, name, tree());
+                case "warnings", "probability" -> extras = ExtrasJson.with(extras, name, tree());
+                case "groups" -> {
+                    hasCandidates = true;
+                    extras = extras.withGroups(groups());
+                }
                 default -> in.skipChildren();
             }
         }
@@ -165,6 +171,24 @@ final class JsonAnswerReader {
         return countedForMillis < 0
                 ? answer
                 : answer.countedUntil(AnswerDecoder.verifiedUntilNanos(sentNanos, countedForMillis));
+    }
+
+    /** Each group's best becomes a row. */
+    private List<SensorGroup> groups() throws MalformedAnswerException {
+        List<SensorGroup> groups = new ArrayList<>();
+        while (in.nextToken() == JsonToken.START_OBJECT) {
+            ObjectNode members = Json.MAPPER.createObjectNode();
+            for (String name = nextMember(); name != null; name = nextMember()) {
+                if (name.equals("best")) {
+                    row(Label.UNCHECKED);
+                } else {
+                    members.set(name, tree());
+                }
+            }
+            require(rows.size() == groups.size() + 1, "a group has lost its best row");
+            groups.add(ExtrasJson.group(members, groups.size()));
+        }
+        return groups;
     }
 
     private JsonNode tree() {

@@ -29,7 +29,7 @@ public final class SearchUrl {
 
     public static final List<String> PARAMETERS = List.of(
             ("kind lat lon radius bbox gte gt lte lt mode wait_ms confidence reject_below max_age_s limit slack_m cursor"
-                            + " format in_s at fields rejected where where.KEY demand")
+                            + " format in_s at fields rejected where where.KEY demand group_by at_least")
                     .split(" "));
 
     private static final Map<String, Field> FIELDS =
@@ -69,6 +69,12 @@ public final class SearchUrl {
         }
         if (query.slackMeters() != defaults.slackMeters()) {
             url.append("&slack_m=").append(query.slackMeters());
+        }
+        if (query.groupBy() != null) {
+            url.append("&group_by=").append(Url.encode(query.groupBy()));
+        }
+        if (query.atLeast() != defaults.atLeast()) {
+            url.append("&at_least=").append(query.atLeast());
         }
         if (query.limit() != defaults.limit()) {
             url.append("&limit=").append(query.limit());
@@ -152,7 +158,15 @@ public final class SearchUrl {
                 given.number("slack_m", defaults.slackMeters()),
                 later(given),
                 where.choices(),
-                makesDemand(given));
+                makesDemand(given),
+                mode == Mode.GROUPS ? given.text("group_by") : given.optional("group_by"),
+                atLeast(given));
+    }
+
+    private static int atLeast(Parameters given) {
+        int matches = given.integer("at_least", 0);
+        Refusal.require(matches > 0 || !given.has("at_least"), "at_least", "must be 1 or more");
+        return matches;
     }
 
     private static boolean makesDemand(Parameters given) {

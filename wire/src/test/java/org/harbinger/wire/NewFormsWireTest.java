@@ -9,11 +9,13 @@ import org.harbinger.api.Answer;
 import org.harbinger.api.Area;
 import org.harbinger.api.Counts;
 import org.harbinger.api.Extras;
+import org.harbinger.api.Label;
 import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
 import org.harbinger.api.Range;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Rows;
+import org.harbinger.api.SensorGroup;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -21,6 +23,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 class NewFormsWireTest {
     private static final Query USUAL = Query.of("k", Area.EVERYWHERE, Range.atLeast(5), Mode.RELIABLE);
+
+    private static final Query GROUPS = USUAL.withMode(Mode.GROUPS).withGroupBy("block é");
 
     private static Query parse(String parameters) {
         return SearchUrl.parse(new Url(SearchUrl.PATH, "kind=k&" + parameters).parameters());
@@ -40,7 +44,12 @@ class NewFormsWireTest {
     @Test
     void eachSurvivesItsAddress() {
         for (Query query : List.of(
-USUAL.withoutDemand(), USUAL.withLimit(5).withMode(Mode.ANY), Query.of("k", new Area.Circle(1, 2, 3), USUAL.range(), Mode.ANY),
+                USUAL.withoutDemand(),
+                GROUPS,
+                GROUPS.withAtLeast(3).withLimit(2),
+                USUAL.withMode(Mode.COUNT).withAtLeast(1),
+                USUAL.withLimit(5).withMode(Mode.ANY),
+                Query.of("k", new Area.Circle(1, 2, 3), USUAL.range(), Mode.ANY),
                 USUAL.withWhere(Map.of("opt.in", "a,b")),
                 USUAL.withWhere(Map.of("x", "y")).withWhereIn(Map.of("é &", List.of("a,b", "\""))))) {
             assertThat(SearchUrl.parse(Url.parse(SearchUrl.of(query)).parameters()))
@@ -51,6 +60,12 @@ USUAL.withoutDemand(), USUAL.withLimit(5).withMode(Mode.ANY), Query.of("k", new 
     @ParameterizedTest
     @CsvSource(delimiter = ' ', textBlock = """
             gte=5&demand=no demand
+            gte=5&mode=groups group_by
+            gte=5&group_by=a group_by
+            gte=5&at_least=1 at_least
+            gte=5&mode=count&at_least=0 at_least
+            gte=5&mode=count&at_least=1e12 at_least
+            gte=5&mode=groups&group_by=a&confidence=1 confidence
             gte=5&mode=any&limit=1001 limit
             gte=5&where.a.in=x,,y where.a.in
             gte=5&where..in=x where..in
@@ -83,6 +98,50 @@ USUAL.withoutDemand(), USUAL.withLimit(5).withMode(Mode.ANY), Query.of("k", new 
                 format, USUAL, new Answer(Counts.NONE, 0, new Rows(0), true, List.of(), null, 0).withExtras(extras));
         assertThat(received.extras()).isEqualTo(extras);
         assertThat(received.countedUntilNanos()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @EnumSource(
+            value = Format.class,
+            names = {"JSON", "BINARY", "PACKED"})
+    void groupsSurviveEveryFormatAndLoseTheirVerifiedMatchesOnTime(Format format) throws MalformedAnswerException {
+        Rows best = new Rows(2);
+        best.setVerifiedUntilNanos(best.add(new byte[] {'a'}, Label.VERIFIED_MATCH, 0.99f), 3_000_000_000L);
+        best.add(new byte[] {'b'}, Label.REJECTED, 0.01f);
+        List<SensorGroup> groups = List.of(
+                new SensorGroup("</\"é", 0.9999f, 2.5, new Counts(2, 0, 1, 0), 51.5, -1e-5, 12.25, 0),
+                new SensorGroup(null, Float.NaN, 0, new Counts(0, 0, 0, 1), 1, 2, Double.NaN, 1));
+        Answer answer = new Answer(new Counts(2, 0, 1, 1), 2.5, best, true, List.of(), null, 0)
+                .withExtras(Extras.NONE.withGroups(groups))
+                .countedUntil(2_000_000_000L);
+
+        Answer received = sent(format, GROUPS, answer);
+        assertThat(received.extras().groups())
+                .extracting(group -> group.with(
+                        group.counts(), received.rows().id(group.best()).charAt(0) - 'a'))
+                .isEqualTo(groups);
+        Answer later = received.demoteExpired(GROUPS, 2_500_000_000L);
+        assertThat(later.extras().groups().get(0).counts()).isEqualTo(new Counts(1, 0, 2, 0));
+        assertThat(later.demoteExpired(GROUPS, 3_000_000_000L)
+                        .extras()
+                        .groups()
+                        .get(0)
+                        .counts())
+                .isEqualTo(new Counts(0, 0, 3, 0));
+    }
+
+    @ParameterizedTest
+    @EnumSource(
+            value = Format.class,
+            names = {"JSON", "BINARY", "PACKED"})
+    void aCountsProbabilitySurvivesEveryFormat(Format format) throws MalformedAnswerException {
+        for (float probability : new float[] {0, 0.0001f, 0.75f, Float.NaN}) {
+            Answer answer = new Answer(Counts.NONE, 0, new Rows(0), true, List.of(), null, 0)
+                    .withExtras(Extras.NONE.withProbability(probability));
+            assertThat(sent(format, USUAL.withMode(Mode.COUNT).withAtLeast(2), answer)
+                            .extras())
+                    .isEqualTo(answer.extras());
+        }
     }
 
     private static Answer sent(Format format, Query query, Answer answer) throws MalformedAnswerException {

@@ -23,7 +23,9 @@ final class AnyStakes {
         float[] chances = scope.probabilities();
         int[] chosen = SurestMatches.choose(
                 query,
-                IntStream.range(0, scope.size()).filter(i -> ShardSearch.isLikely(query, chances[i])).toArray(),
+                IntStream.range(0, scope.size())
+                        .filter(i -> ShardSearch.isLikely(query, chances[i]))
+                        .toArray(),
                 i -> scope.distancesMeters()[i],
                 i -> chances[i] - (booked.test(scope.slots()[i]) ? 0 : 1));
         if (chosen.length < query.limit()) {

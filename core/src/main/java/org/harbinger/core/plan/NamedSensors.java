@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.harbinger.api.Area;
 import org.harbinger.api.DrawnArea;
-import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
 import org.harbinger.core.search.Scope;
 import org.harbinger.core.table.SensorTable;
@@ -33,7 +32,7 @@ final class NamedSensors {
      */
     static List<String> ids(Query query, Scope scope, SensorTable table, long luck) {
         int count = count(query, scope);
-        int first = query.mode().isRanked() ? 0 : Math.floorMod(luck, scope.size());
+        int first = first(query, scope, luck);
         List<String> ids = new ArrayList<>(count);
         for (int i = 0; i < count; i++) {
             ids.add(table.id(scope.slots()[(first + i) % scope.size()]));
@@ -41,13 +40,17 @@ final class NamedSensors {
         return ids;
     }
 
-    /** How far along a route the named sensors are. Only a query with slack needs more than their order. */
-    static List<Float> alongMeters(Query query, Scope scope) {
-        if (query.slackMeters() == 0) {
+    private static int first(Query query, Scope scope, long luck) {
+        return query.mode().isRanked() ? 0 : Math.floorMod(luck, scope.size());
+    }
+
+    /** How far along a route the named sensors are. Only a query with slack, or for the nearest groups, needs more than their order. */
+    static List<Float> alongMeters(Query query, Scope scope, long luck) {
+        if (query.slackMeters() == 0 && !query.ranksGroups()) {
             return List.of();
         }
         return IntStream.range(0, count(query, scope))
-                .mapToObj(i -> (float) scope.distancesMeters()[i])
+                .mapToObj(i -> (float) scope.distancesMeters()[(first(query, scope, luck) + i) % scope.size()])
                 .toList();
     }
 

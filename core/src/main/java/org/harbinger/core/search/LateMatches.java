@@ -1,12 +1,11 @@
 package org.harbinger.core.search;
 
-import org.harbinger.api.Mode;
-
 import java.util.Arrays;
 import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import org.harbinger.api.Label;
+import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
 import org.harbinger.api.Reason;
 import org.harbinger.api.Rows;

@@ -42,7 +42,9 @@ public final class SurestMatches {
                 contenders::distanceMeters,
                 row -> contenders.probability(row) - contenders.label(row).ordinal());
         return contenders.select(
-                chosen.length == query.limit() ? chosen : IntStream.range(0, query.limit()).toArray());
+                chosen.length == query.limit()
+                        ? chosen
+                        : IntStream.range(0, query.limit()).toArray());
     }
 
     /**

@@ -1,8 +1,7 @@
 package org.harbinger.core.search;
 
-import org.harbinger.api.Mode;
-
 import java.util.Arrays;
+import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
 import org.harbinger.api.Rows;
 

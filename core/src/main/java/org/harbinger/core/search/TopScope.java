@@ -1,9 +1,8 @@
 package org.harbinger.core.search;
 
-import org.harbinger.api.Mode;
-
 import it.unimi.dsi.fastutil.ints.IntComparator;
 import org.harbinger.api.Area;
+import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
 import org.harbinger.core.geo.Shape;
 import org.harbinger.core.table.SensorTable;
@@ -81,7 +80,9 @@ final class TopScope {
                     if (surelyHoldsAPlace(query, scope.slots[at], p, timestamp) && ++likely == limit && needsSlack) {
                         slackEndMeters = meters[at] + query.slackMeters();
                     }
-                    if (expected >= wanted && likely >= limit && (meters[at] > slackEndMeters || likely >= SurestMatches.contenders(query))) {
+                    if (expected >= wanted
+                            && likely >= limit
+                            && (meters[at] > slackEndMeters || likely >= SurestMatches.contenders(query))) {
                         scope.stopsEarly = true;
                         scope.size = at + 1;
                         learnReach(area, meters[at] / Math.sqrt(wanted));

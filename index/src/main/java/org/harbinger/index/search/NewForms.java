@@ -1,11 +1,10 @@
 package org.harbinger.index.search;
 
-import org.harbinger.api.Mode;
-import org.harbinger.api.WireNames;
-
 import org.harbinger.api.ClusterVersion;
+import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
 import org.harbinger.api.Refusal;
+import org.harbinger.api.WireNames;
 import org.harbinger.cluster.Versions;
 import org.jspecify.annotations.Nullable;
 
@@ -26,13 +25,20 @@ public final class NewForms {
             versions.require(ClusterVersion.RELEASE_0_5);
             return null;
         } catch (Refusal early) {
-            return new Refusal(early.code(), parameter, (parameter.equals("mode") ? "mode=" + WireNames.of(query.mode()) : parameter) + " cannot be used yet: " + early.getMessage());
+            return new Refusal(
+                    early.code(),
+                    parameter,
+                    (parameter.equals("mode") ? "mode=" + WireNames.of(query.mode()) : parameter)
+                            + " cannot be used yet: " + early.getMessage());
         }
     }
 
     private static @Nullable String newParameter(Query query) {
-        if (query.mode() == Mode.ANY) {
+        if (query.mode() == Mode.ANY || query.mode() == Mode.GROUPS) {
             return "mode";
+        }
+        if (query.atLeast() > 0) {
+            return "at_least";
         }
         if (!query.whereIn().isEmpty()) {
             return "where." + query.whereIn().byKey().firstKey() + ".in";

@@ -65,7 +65,11 @@ final class PartCodec {
         if (later != null) {
             spec = later.isRelative() ? spec.setLeadMs((int) later.millis()) : spec.setAtMs(later.millis());
         }
-        return spec.setKind(query.kind())
+        if (query.groupBy() != null) {
+            spec.setGroupBy(query.groupBy());
+        }
+        return spec.setAtLeast(query.atLeast())
+                .setKind(query.kind())
                 .setArea(AreaCodec.encode(query.area()))
                 .setMin(query.range().min())
                 .setMax(query.range().max())
@@ -100,7 +104,9 @@ final class PartCodec {
                 spec.getSlackM(),
                 later(spec),
                 Choices.of(ChoicesCodec.decode(spec.getWhereInList())),
-                !spec.getNoDemand());
+                !spec.getNoDemand(),
+                spec.hasGroupBy() ? spec.getGroupBy() : null,
+                spec.getAtLeast());
     }
 
     private static @Nullable LaterTime later(QuerySpec spec) {

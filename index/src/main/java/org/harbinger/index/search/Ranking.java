@@ -1,7 +1,5 @@
 package org.harbinger.index.search;
 
-import org.harbinger.core.search.SurestMatches;
-
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -15,6 +13,7 @@ import org.harbinger.api.Query;
 import org.harbinger.api.Rows;
 import org.harbinger.core.geo.Cells;
 import org.harbinger.core.search.LateMatches;
+import org.harbinger.core.search.SurestMatches;
 import org.harbinger.core.search.TopOrder;
 import org.harbinger.index.metadata.ShardRange;
 import org.harbinger.index.metadata.Topology;

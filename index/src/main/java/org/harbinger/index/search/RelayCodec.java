@@ -2,14 +2,18 @@ package org.harbinger.index.search;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Area;
 import org.harbinger.api.Extras;
+import org.harbinger.api.Mode;
 import org.harbinger.api.Projection;
 import org.harbinger.api.Query;
 import org.harbinger.api.Refusal;
+import org.harbinger.api.SensorGroup;
 import org.harbinger.index.search.wire.AskQuery;
+import org.harbinger.index.search.wire.GroupReply;
 import org.harbinger.index.search.wire.QueryRefusal;
 import org.harbinger.index.search.wire.QueryReply;
 
@@ -33,9 +37,11 @@ final class RelayCodec {
     }
 
     static QueryReply encode(Answer answer, Query query, long arrivedNanos) {
-        RowCodec.Rejected rejected = query.projection().placesRejected()
-                ? RowCodec.Rejected.PLACED
-                : query.projection().listsRejected() ? RowCodec.Rejected.LISTED : RowCodec.Rejected.LEFT_OUT;
+        RowCodec.Rejected rejected = query.mode() == Mode.GROUPS
+                ? RowCodec.Rejected.WHOLE
+                : query.projection().placesRejected()
+                        ? RowCodec.Rejected.PLACED
+                        : query.projection().listsRejected() ? RowCodec.Rejected.LISTED : RowCodec.Rejected.LEFT_OUT;
         QueryReply.Builder reply = QueryReply.newBuilder()
                 .setTotals(PartCodec.totals(answer.counts(), answer.expectedMatches()))
                 .setRows(RowCodec.encode(answer.rows(), rejected, arrivedNanos))
@@ -44,6 +50,8 @@ final class RelayCodec {
                 .setKindMaxAgeS(answer.kindMaxAgeSeconds());
         answer.countedUntilNanos().ifPresent(until -> reply.setCountedForNs(until - arrivedNanos));
         answer.forecastForMillis().ifPresent(reply::setForecastForMs);
+        Optional.ofNullable(answer.extras().probability()).ifPresent(reply::setProbability);
+        answer.extras().groups().forEach(group -> reply.addGroups(encode(group)));
         for (Area.Box box : answer.missing()) {
             reply.addAllMissing(List.of(box.west(), box.south(), box.east(), box.north()));
         }
@@ -68,7 +76,36 @@ final class RelayCodec {
                 reply.hasCountedForNs() ? OptionalLong.of(askedNanos + reply.getCountedForNs()) : OptionalLong.empty(),
                 reply.getKindMaxAgeS(),
                 reply.hasForecastForMs() ? OptionalLong.of(reply.getForecastForMs()) : OptionalLong.empty(),
-                new Extras(reply.getWarningsList()));
+                extras(reply));
+    }
+
+    private static GroupReply encode(SensorGroup group) {
+        GroupReply.Builder reply = GroupReply.newBuilder()
+                .setProbability(group.probability())
+                .setTotals(PartCodec.totals(group.counts(), group.expectedMatches()))
+                .setLat(group.lat())
+                .setLon(group.lon())
+                .setDistanceM(group.distanceMeters());
+        return (group.key() == null ? reply : reply.setKey(group.key())).build();
+    }
+
+    private static Extras extras(QueryReply reply) {
+        List<SensorGroup> groups = new ArrayList<>(reply.getGroupsCount());
+        for (GroupReply group : reply.getGroupsList()) {
+            groups.add(new SensorGroup(
+                    group.hasKey() ? group.getKey() : null,
+                    group.getProbability(),
+                    group.getTotals().getExpectedMatches(),
+                    PartCodec.counts(group.getTotals()),
+                    group.getLat(),
+                    group.getLon(),
+                    group.getDistanceM(),
+                    groups.size()));
+        }
+        return Extras.NONE
+                .withWarnings(reply.getWarningsList())
+                .withProbability(reply.hasProbability() ? reply.getProbability() : null)
+                .withGroups(groups);
     }
 
     static QueryReply encode(Refusal refusal) {

@@ -2,6 +2,7 @@ package org.harbinger.index.search;
 
 import java.util.List;
 import org.harbinger.api.Counts;
+import org.harbinger.api.Label;
 import org.harbinger.api.Rows;
 import org.harbinger.index.search.wire.AskReads;
 import org.harbinger.index.search.wire.Remarks;
@@ -54,12 +55,21 @@ record ShardPart(
     }
 
     static ShardPart without(Standing standing, long fromCell, long toCell) {
+        return without(standing, fromCell, toCell, Counts.NONE);
+    }
+
+    /** It has only the size of its scope, for which the coordinator will refuse the query. */
+    static ShardPart tooLarge(int sensors, long fromCell, long toCell) {
+        return without(Standing.CURRENT, fromCell, toCell, Counts.NONE.plus(Label.UNCHECKED, sensors));
+    }
+
+    private static ShardPart without(Standing standing, long fromCell, long toCell, Counts counts) {
         return new ShardPart(
                 standing,
                 fromCell,
                 toCell,
                 0,
-                Counts.NONE,
+                counts,
                 0,
                 new Rows(0),
                 0,
@@ -113,7 +123,11 @@ record ShardPart(
     }
 
     long heapBytes() {
-        return rows.heapBytes() + Waits.heapBytes(wants) + MOVER_BYTES * movers.size() + 2L * trail.getSerializedSize();
+        return rows.heapBytes()
+                + Waits.heapBytes(wants)
+                + MOVER_BYTES * movers.size()
+                + 2L * trail.getSerializedSize()
+                + 8L * remarks.getSerializedSize();
     }
 
     boolean wantsReads() {

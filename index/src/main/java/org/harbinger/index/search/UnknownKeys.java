@@ -25,7 +25,7 @@ final class UnknownKeys {
     }
 
     /** On a shard. Nearly always the first sensor has them all. */
-    static Remarks.Builder seenIn(Scope scope, SensorTable table, Query query) {
+    static void describe(Scope scope, SensorTable table, Query query, Remarks.Builder remarks) {
         List<String> keys = query.attributeKeys();
         BitSet seen = new BitSet();
         for (int key = 0; key < keys.size(); key++) {
@@ -34,9 +34,7 @@ final class UnknownKeys {
                 seen.set(key, table.attributes(scope.slots()[i]).valueUtf8(utf8) != null);
             }
         }
-        return Remarks.newBuilder()
-                .setHasSensors(scope.size() > 0)
-                .setKeysSeen(ByteString.copyFrom(seen.toByteArray()));
+        remarks.setHasSensors(scope.size() > 0).setKeysSeen(ByteString.copyFrom(seen.toByteArray()));
     }
 
     void add(ShardPart part) {

@@ -1,5 +1,7 @@
 package org.harbinger.index.search;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -7,7 +9,6 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Area;
-import org.harbinger.api.Label;
 import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
 import org.harbinger.api.Range;
@@ -16,7 +17,6 @@ import org.harbinger.api.Sensor;
 import org.harbinger.index.TestCluster;
 import org.harbinger.protocol.Radio.Reply;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class AnyModeTest {
     private static final Range FIVE = Range.atLeast(5);
@@ -53,17 +53,35 @@ class AnyModeTest {
                     .toList();
             List<String> ids = TestCluster.ids(answer);
             assertThat(answer.complete()).isTrue();
-            assertThat(ids).hasSize(any.limit()).isSubsetOf(within.stream().map(near::id).toList());
-            assertThat(IntStream.range(0, ids.size()).mapToObj(answer.rows()::distanceMeters)).isSorted();
-            double leastTaken = within.stream().filter(row -> ids.contains(near.id(row))).mapToDouble(row -> sureness(near, row)).min().orElseThrow();
-            assertThat(within.stream().filter(row -> !ids.contains(near.id(row))).map(row -> sureness(near, row))).allSatisfy(left -> assertThat(left).isLessThanOrEqualTo(leastTaken + 0.002));
-            differedFromTop += ids.equals(IntStream.range(0, any.limit()).mapToObj(near::id).toList()) ? 0 : 1;
+            assertThat(ids)
+                    .hasSize(any.limit())
+                    .isSubsetOf(within.stream().map(near::id).toList());
+            assertThat(IntStream.range(0, ids.size()).mapToObj(answer.rows()::distanceMeters))
+                    .isSorted();
+            double leastTaken = within.stream()
+                    .filter(row -> ids.contains(near.id(row)))
+                    .mapToDouble(row -> sureness(near, row))
+                    .min()
+                    .orElseThrow();
+            assertThat(within.stream()
+                            .filter(row -> !ids.contains(near.id(row)))
+                            .map(row -> sureness(near, row)))
+                    .allSatisfy(left -> assertThat(left).isLessThanOrEqualTo(leastTaken + 0.002));
+            differedFromTop += ids.equals(
+                            IntStream.range(0, any.limit()).mapToObj(near::id).toList())
+                    ? 0
+                    : 1;
         }
         assertThat(differedFromTop).isGreaterThan(15);
     }
 
     private static double sureness(Rows rows, int row) {
-        return rows.probability(row) + switch (rows.label(row)) { case VERIFIED_MATCH -> 2; case PREDICTED_MATCH -> 1; case UNCHECKED, REJECTED -> 0; };
+        return rows.probability(row)
+                + switch (rows.label(row)) {
+                    case VERIFIED_MATCH -> 2;
+                    case PREDICTED_MATCH -> 1;
+                    case UNCHECKED, REJECTED -> 0;
+                };
     }
 
     @Test
@@ -72,9 +90,14 @@ class AnyModeTest {
         cluster.register(100);
         cluster.runSeconds(30);
         for (Area area : List.of(new Area.Circle(51.5, -0.125, 20_000), Area.EVERYWHERE)) {
-            Answer answer = cluster.search("s1", Query.of(TestCluster.KIND, area, FIVE, Mode.ANY).withLimit(3).withWaitMillis(3000));
+            Answer answer = cluster.search(
+                    "s1",
+                    Query.of(TestCluster.KIND, area, FIVE, Mode.ANY)
+                            .withLimit(3)
+                            .withWaitMillis(3000));
             // A shard reads a few sensors by itself, so a match may be a predicted one.
-assertThat(answer.counts().verifiedMatch() + answer.counts().predictedMatch()).isEqualTo(3);
+            assertThat(answer.counts().verifiedMatch() + answer.counts().predictedMatch())
+                    .isEqualTo(3);
         }
     }
 }

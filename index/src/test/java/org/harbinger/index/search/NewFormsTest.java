@@ -1,12 +1,11 @@
 package org.harbinger.index.search;
 
-import org.harbinger.api.Mode;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Map;
+import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
 import org.harbinger.api.Refusal;
 import org.harbinger.index.TestCluster;
@@ -16,8 +15,16 @@ import org.junit.jupiter.api.Test;
 class NewFormsTest {
     private static final Query USUAL = TestCluster.everything();
     private static final Map<String, Query> FORMS = Map.of(
-            "demand", USUAL.withoutDemand(), "mode=any", USUAL.withLimit(5).withMode(Mode.ANY),
-            "where.zone.in", USUAL.withWhereIn(Map.of("zone", List.of("a"))));
+            "demand",
+            USUAL.withoutDemand(),
+            "mode=groups",
+            USUAL.withMode(Mode.GROUPS).withGroupBy("zone"),
+            "at_least",
+            USUAL.withMode(Mode.COUNT).withAtLeast(2),
+            "mode=any",
+            USUAL.withLimit(5).withMode(Mode.ANY),
+            "where.zone.in",
+            USUAL.withWhereIn(Map.of("zone", List.of("a"))));
 
     @Test
     void areRefusedByNameUntilTheUpgradeIsFinalized() {

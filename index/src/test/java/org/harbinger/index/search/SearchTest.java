@@ -8,6 +8,7 @@ import static org.harbinger.index.TestCluster.ids;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -153,7 +154,8 @@ class SearchTest {
         cluster.settle();
 
         for (String server : cluster.running()) {
-            for (Mode mode : Mode.values()) {
+            // Groups list only their best rows, and have a test of their own.
+            for (Mode mode : EnumSet.complementOf(EnumSet.of(Mode.GROUPS))) {
                 Query query = Query.of(KIND, CITY, Range.atLeast(5), mode)
                         .withWaitMillis(0)
                         .withLimit(mode.isRanked() ? 100 : 30)

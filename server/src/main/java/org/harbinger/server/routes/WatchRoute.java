@@ -57,7 +57,8 @@ public final class WatchRoute {
 
     public List<Route> routes() {
         String[] parameters = SearchUrl.PARAMETERS.stream()
-                .filter(name -> !List.of("cursor", "format", "slack_m").contains(name))
+                .filter(name -> !List.of("cursor", "format", "slack_m", "group_by", "at_least")
+                        .contains(name))
                 .toArray(String[]::new);
         Route.OnLoop plain = request -> open(request, SearchUrl.parse(request.parameters()));
         Route.OnLoop drawn = request ->

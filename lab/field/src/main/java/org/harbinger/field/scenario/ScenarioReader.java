@@ -222,7 +222,9 @@ final class ScenarioReader {
                 query.numbers("radius_m", 1, MOST_METERS),
                 min,
                 max,
-                query.has("mode") ? query.oneOf("mode", List.of("reliable", "top", "any", "count")) : "reliable",
+                query.has("mode")
+                        ? query.oneOf("mode", List.of("reliable", "top", "any", "count", "groups"))
+                        : "reliable",
                 query.optionalCount("limit", 1, 10_000),
                 query.optionalCount("wait_ms", 0, 4_000),
                 query.optionalNumber("confidence", 0.5, 1),

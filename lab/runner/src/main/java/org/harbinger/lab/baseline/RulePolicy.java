@@ -1,17 +1,16 @@
 package org.harbinger.lab.baseline;
 
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
-import java.util.function.IntToDoubleFunction;
-import java.util.stream.IntStream;
-import org.harbinger.api.Sensor;
-import org.harbinger.core.search.SurestMatches;
-import org.harbinger.lab.evidence.Geometry;
-
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.function.IntPredicate;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
 import org.harbinger.api.Label;
 import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
+import org.harbinger.api.Sensor;
+import org.harbinger.core.search.SurestMatches;
+import org.harbinger.lab.evidence.Geometry;
 import org.harbinger.lab.harness.Policy;
 import org.harbinger.lab.harness.PolicyAnswer;
 
@@ -128,7 +127,8 @@ final class RulePolicy implements Policy {
         nearby.walk(query.area(), sensor -> {
             Sensor place = reader.world().sensors().get(sensor);
             double outside = Geometry.metersOutside(query.area(), place.lat(), place.lon());
-            if (matches.size() >= query.limit() && outside > meters.getDouble(query.limit() - 1) + query.slackMeters()) {
+            if (matches.size() >= query.limit()
+                    && outside > meters.getDouble(query.limit() - 1) + query.slackMeters()) {
                 return false;
             }
             walked.add(sensor);
@@ -144,7 +144,8 @@ final class RulePolicy implements Policy {
         } else {
             IntToDoubleFunction sureness = i -> rule.probability(matches.getInt(i), query.range())
                     + TIE_A_MILLI * (double) (reader.readAtMillis(matches.getInt(i)) - rule.nowMillis());
-            for (int i : SurestMatches.choose(query, IntStream.range(0, matches.size()).toArray(), meters::getDouble, sureness)) {
+            for (int i : SurestMatches.choose(
+                    query, IntStream.range(0, matches.size()).toArray(), meters::getDouble, sureness)) {
                 needed.add(matches.getInt(i));
             }
         }

@@ -1,7 +1,10 @@
 package org.harbinger.lab.check;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.harbinger.api.Answer;
@@ -9,6 +12,8 @@ import org.harbinger.api.Area;
 import org.harbinger.api.Counts;
 import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
+import org.harbinger.api.SensorGroup;
+import org.harbinger.lab.evidence.Blocks;
 import org.harbinger.lab.evidence.Members;
 import org.harbinger.lab.evidence.QueryRecord;
 import org.harbinger.lab.evidence.ReceivedPage;
@@ -39,7 +44,7 @@ final class Completeness {
             return;
         }
         Query query = exchange.request().query();
-        if (query.mode() == Mode.RELIABLE && exchange.isWhole()) {
+        if ((query.mode() == Mode.RELIABLE || query.mode() == Mode.GROUPS) && exchange.isWhole()) {
             findings.countCase();
         }
         String fault = faultInMissing(exchange);
@@ -48,6 +53,9 @@ final class Completeness {
         }
         if (fault == null && !query.mode().isRanked()) {
             fault = faultInTotals(exchange);
+        }
+        if (fault == null && query.mode() == Mode.GROUPS) {
+            fault = faultInGroups(exchange, sensors.getFirst());
         }
         if (fault != null) {
             String found = fault;
@@ -112,6 +120,33 @@ final class Completeness {
         long most = members.all().count() + staleMembers(exchange).cardinality();
         boolean fits = least <= counts.inScope() && counts.inScope() <= most;
         return fits ? null : "in_scope is " + counts.inScope() + ", not " + least + " to " + most;
+    }
+
+    /** Each group counts exactly its own sensors, and has one of them as its best. Without a limit, every sensor is in a group. */
+    private @Nullable String faultInGroups(QueryRecord exchange, int[] rows) {
+        Answer answer = exchange.pages().getFirst().answer();
+        Members members = scope(exchange, 0);
+        BitSet excused = inMissingAreas(exchange, 0);
+        Map<String, IntList> least =
+                Blocks.among(roster.sensors(), IntStream.of(members.certain()).filter(sensor -> !excused.get(sensor)));
+        Map<String, IntList> most =
+                Blocks.among(roster.sensors(), IntStream.concat(members.all(), staleMembers(exchange).stream()));
+        Counts sum = Counts.NONE;
+        for (SensorGroup group : answer.extras().groups()) {
+            String key = Objects.requireNonNullElse(group.key(), "");
+            IntList allowed = most.remove(key);
+            int inScope = group.counts().inScope();
+            if (allowed == null || !allowed.contains(rows[group.best()])) {
+                return "the group " + key + " is listed twice, or its best row is not its own";
+            }
+            if (inScope < least.getOrDefault(key, IntList.of()).size() || inScope > allowed.size()) {
+                return "the group " + key + " counts " + inScope + " sensors, and has " + allowed;
+            }
+            sum = sum.plus(group.counts());
+        }
+        return exchange.request().query().ranksGroups() || sum.equals(answer.counts())
+                ? null
+                : "the totals are " + answer.counts() + " and the groups " + sum;
     }
 
     private BitSet inMissingAreas(QueryRecord exchange, long slackMillis) {

@@ -11,6 +11,7 @@ import org.harbinger.api.Answer;
 import org.harbinger.api.Area;
 import org.harbinger.api.Attributes;
 import org.harbinger.api.Counts;
+import org.harbinger.api.Extras;
 import org.harbinger.api.Label;
 import org.harbinger.api.LaterTime;
 import org.harbinger.api.Mode;
@@ -18,6 +19,7 @@ import org.harbinger.api.Query;
 import org.harbinger.api.Range;
 import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
+import org.harbinger.api.SensorGroup;
 import org.harbinger.core.geo.AreaCodec;
 import org.harbinger.core.geo.wire.AreaSpec;
 import org.harbinger.lab.traffic.PlannedQuery;
@@ -171,6 +173,7 @@ final class Codec {
         LaterTime later = query.later();
         writeOptional(out, later == null ? OptionalLong.empty() : OptionalLong.of(later.millis()));
         out.writeBoolean(later != null && later.isRelative());
+        out.writeDouble(query.slackMeters());
     }
 
     private static Query readQuery(DataInput in) throws IOException {
@@ -187,7 +190,9 @@ final class Codec {
         int maxAgeSeconds = in.readInt();
         OptionalLong laterMillis = readOptional(in);
         boolean isRelative = in.readBoolean();
-        return query.withMaxAgeSeconds(maxAgeSeconds == 0 ? null : maxAgeSeconds)
+        query = query.withSlackMeters(in.readDouble());
+        return (query.mode() == Mode.GROUPS ? query.withGroupBy(Blocks.KEY) : query)
+                .withMaxAgeSeconds(maxAgeSeconds == 0 ? null : maxAgeSeconds)
                 .withLater(laterMillis.isEmpty() ? null : new LaterTime(isRelative, laterMillis.getAsLong()));
     }
 
@@ -230,6 +235,34 @@ final class Codec {
         out.writeUTF(Objects.requireNonNullElse(answer.nextCursor(), ""));
         out.writeLong(answer.sentAtMillis());
         writeOptional(out, answer.forecastForMillis());
+        out.writeInt(answer.extras().groups().size());
+        for (SensorGroup group : answer.extras().groups()) {
+            out.writeUTF(Objects.requireNonNullElse(group.key(), ""));
+            out.writeFloat(group.probability());
+            out.writeDouble(group.expectedMatches());
+            for (Label label : LABELS) {
+                out.writeInt(group.counts().of(label));
+            }
+            writeDoubles(out, group.lat(), group.lon(), group.distanceMeters());
+            out.writeInt(group.best());
+        }
+    }
+
+    private static Extras readGroups(DataInput in) throws IOException {
+        List<SensorGroup> groups = new ArrayList<>();
+        for (int left = in.readInt(); left > 0; left--) {
+            String key = in.readUTF();
+            groups.add(new SensorGroup(
+                    key.isEmpty() ? null : key,
+                    in.readFloat(),
+                    in.readDouble(),
+                    new Counts(in.readInt(), in.readInt(), in.readInt(), in.readInt()),
+                    in.readDouble(),
+                    in.readDouble(),
+                    in.readDouble(),
+                    in.readInt()));
+        }
+        return Extras.NONE.withGroups(groups);
     }
 
     private static Answer readAnswer(DataInput in) throws IOException {
@@ -250,7 +283,8 @@ final class Codec {
                         missing,
                         cursor.isEmpty() ? null : cursor,
                         in.readLong())
-                .withForecastFor(readOptional(in));
+                .withForecastFor(readOptional(in))
+                .withExtras(readGroups(in));
     }
 
     private static void writeRows(DataOutput out, Rows rows) throws IOException {

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.stream.IntStream;
 import org.harbinger.api.Answer;
+import org.harbinger.api.Extras;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Label;
@@ -16,6 +17,8 @@ import org.harbinger.api.Mode;
 import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.geo.Cells;
+import org.harbinger.core.geo.Shape;
+import org.harbinger.core.search.GroupedRows;
 import org.harbinger.field.gateway.Transmission;
 import org.harbinger.field.scenario.Event;
 import org.harbinger.field.scenario.Scenario;
@@ -24,6 +27,7 @@ import org.harbinger.field.world.PolledHistory;
 import org.harbinger.field.world.Timeline;
 import org.harbinger.field.world.Uplinks;
 import org.harbinger.field.world.World;
+import org.harbinger.lab.evidence.Blocks;
 import org.harbinger.lab.evidence.CitySensors;
 import org.harbinger.lab.evidence.FaultLog;
 import org.harbinger.lab.evidence.LoggedContact;
@@ -278,7 +282,16 @@ final class Run implements Surroundings {
             if (request.query().mode() == Mode.COUNT) {
                 return;
             }
-            rows.add(ids[sensor], label, probability);
+            int row = rows.add(ids[sensor], label, probability);
+            if (request.query().mode() == Mode.GROUPS) {
+                Sensor own = sensors.get(sensor);
+                rows.setPlace(
+                        row,
+                        own.lat(),
+                        own.lon(),
+                        Shape.of(request.query().area()).measure(own.lat(), own.lon()));
+                rows.setTexts(row, new byte[0], Blocks.attributes(field, inCity[sensor]));
+            }
         }
 
         @Override
@@ -286,6 +299,12 @@ final class Run implements Surroundings {
 
             if (isScored()) {
                 Answer answer = new Answer(rows.counts(), expectedMatches, rows, true, List.of(), null, nowMillis);
+                if (request.query().mode() == Mode.GROUPS) {
+                    GroupedRows grouped = GroupedRows.of(request.query(), rows, _ -> 0);
+                    answer = new Answer(
+                                    rows.counts(), expectedMatches, grouped.best(), true, List.of(), null, nowMillis)
+                            .withExtras(Extras.NONE.withGroups(grouped.groups()));
+                }
                 scorer.add(QueryRecord.of(request, askedMillis, answer, nowMillis));
                 rows = rows.recycle();
             }

@@ -14,7 +14,7 @@ public final class AsSent {
         for (int row = 0; row < answer.rows().size(); row++) {
             rows.add(answer.rows(), row);
         }
-        return with(answer, answer.counts(), rows);
+        return with(answer, answer.counts(), rows).withExtras(answer.extras());
     }
 
     /** Without rows, and so without counts: a client refuses an answer that counts more rows than it has. */

@@ -18,6 +18,7 @@ import org.harbinger.api.Sensor;
 import org.harbinger.field.world.City;
 import org.harbinger.field.world.World;
 import org.harbinger.index.admin.ClusterStatus;
+import org.harbinger.lab.evidence.Blocks;
 import org.harbinger.lab.traffic.Slot;
 
 /** Puts a scenario's city into a cluster through the operator's interface. Each step blocks, and is safe to repeat. */
@@ -150,15 +151,16 @@ public final class CityLoader {
     public static Sensor registration(World world, int sensor, City.Spot spot) {
         City city = world.city();
         return new Sensor(
-                city.id(sensor),
-                city.kindName(sensor),
-                city.gatewayId(spot.gateway()),
-                spot.lat(),
-                spot.lon(),
-                "",
-                world.truth().capacity(sensor),
-                city.readsPerHour(sensor),
-                false);
+                        city.id(sensor),
+                        city.kindName(sensor),
+                        city.gatewayId(spot.gateway()),
+                        spot.lat(),
+                        spot.lon(),
+                        "",
+                        world.truth().capacity(sensor),
+                        city.readsPerHour(sensor),
+                        false)
+                .withAttributes(Blocks.attributes(world, sensor));
     }
 
     private void inBatches(BiFunction<Integer, Integer, Supplier<CompletableFuture<?>>> prepare) {

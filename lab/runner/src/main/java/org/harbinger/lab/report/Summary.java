@@ -59,15 +59,32 @@ final class Summary {
                 .forEach((kind, score) -> line(
                         "%-18s %14s %7.2f%% %7.2f%% %9.2f%% %12.3f %6.2f",
                         kind,
-                        kind.contains(" ") ? "" : String.format(Locale.ROOT, "%.2f", contacts.perSensorHourByKind().getOrDefault(kind, 0.0)),
+                        kind.contains(" ")
+                                ? ""
+                                : String.format(
+                                        Locale.ROOT,
+                                        "%.2f",
+                                        contacts.perSensorHourByKind().getOrDefault(kind, 0.0)),
                         100 * score.errors().missedShare(),
                         100 * score.errors().falseShare(),
                         100 * score.unchecked().fraction(),
                         score.calibrationError(Score.Period.WHOLE_RUN),
                         score.tail().fraction()));
         report.score().kinds().forEach((subject, score) -> {
+            if (score.form().blockBrier().whole() > 0) {
+                double inStorm = score.calibrationError(Score.Period.STORM);
+                line(
+                        "%s: the Brier score of its blocks is %.5f%s",
+                        subject,
+                        score.form().blockBrier().fraction(),
+                        Double.isNaN(inStorm)
+                                ? ""
+                                : String.format(Locale.ROOT, "; its calibration error in a storm is %.3f", inStorm));
+            }
             if (score.form().fartherMeters().whole() > 0) {
-                line("%s: its matches are %.1f m farther than the true nearest", subject, score.form().fartherMeters().fraction());
+                line(
+                        "%s: its matches are %.1f m farther than the true nearest",
+                        subject, score.form().fartherMeters().fraction());
             }
         });
         line(

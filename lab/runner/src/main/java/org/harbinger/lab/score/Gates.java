@@ -71,7 +71,12 @@ public record Gates(Map<String, List<Limit>> limits) {
             Share farther = score.form().fartherMeters();
             if (farther.whole() > 0) {
                 limits.computeIfAbsent("nearness", _ -> new ArrayList<>())
-                        .add(share(subject, "metres farther", farther, score.form().slackMeters().fraction(), LEAST_ANSWERS));
+                        .add(share(
+                                subject,
+                                "metres farther",
+                                farther,
+                                score.form().slackMeters().fraction(),
+                                LEAST_ANSWERS));
             }
         });
         if (!ours.arrivals().isEmpty()) {

@@ -1,15 +1,14 @@
 package org.harbinger.lab.score;
 
-import org.harbinger.api.Mode;
-import org.harbinger.api.Query;
-import org.harbinger.api.WireNames;
-
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.harbinger.api.Mode;
+import org.harbinger.api.Query;
+import org.harbinger.api.WireNames;
 
 /**
  * The quality of a run's answers.
@@ -57,18 +56,24 @@ public record Score(
      *
      * @param fartherMeters for {@code any}, how much farther an answer's claims are on average than the true nearest matches
      * @param slackMeters what those answers allowed
+     * @param blockBrier the squared error in the chance that a block has a free bay, for answers that cover all blocks in an area
      */
-    public record OfForm(Share fartherMeters, Share slackMeters) {
-        static final OfForm NONE = new OfForm(Share.NONE, Share.NONE);
+    public record OfForm(Share fartherMeters, Share slackMeters, Share blockBrier) {
+        static final OfForm NONE = new OfForm(Share.NONE, Share.NONE, Share.NONE);
 
         OfForm plus(OfForm other) {
-            return new OfForm(fartherMeters.plus(other.fartherMeters), slackMeters.plus(other.slackMeters));
+            return new OfForm(
+                    fartherMeters.plus(other.fartherMeters),
+                    slackMeters.plus(other.slackMeters),
+                    blockBrier.plus(other.blockBrier));
         }
     }
 
     /** The name under which a query is scored. An easier form has its own, such as "parking-bay any", so that it hides no errors of the rest. */
     static String subjectOf(Query query) {
-        return query.mode() == Mode.ANY ? query.kind() + " " + WireNames.of(query.mode()) : query.kind();
+        return query.mode() == Mode.ANY || query.mode() == Mode.GROUPS
+                ? query.kind() + " " + WireNames.of(query.mode())
+                : query.kind();
     }
 
     static boolean isSubjectOf(String kind, String subject) {
@@ -83,8 +88,14 @@ public record Score(
      * @param tail among forecasts that state under a 1% chance of being wrong, the wrong ones over the stated number
      */
     public record OfKind(
-            ErrorSums errors, Share unchecked, Map<Period, Calibration> calibration, Share tail, InStorm storm, OfForm form) {
-        public OfKind(ErrorSums errors, Share unchecked, Map<Period, Calibration> calibration, Share tail, InStorm storm) {
+            ErrorSums errors,
+            Share unchecked,
+            Map<Period, Calibration> calibration,
+            Share tail,
+            InStorm storm,
+            OfForm form) {
+        public OfKind(
+                ErrorSums errors, Share unchecked, Map<Period, Calibration> calibration, Share tail, InStorm storm) {
             this(errors, unchecked, calibration, tail, storm, OfForm.NONE);
         }
 
@@ -102,7 +113,8 @@ public record Score(
                     unchecked.plus(other.unchecked),
                     both,
                     tail.plus(other.tail),
-                    storm.plus(other.storm), form.plus(other.form));
+                    storm.plus(other.storm),
+                    form.plus(other.form));
         }
     }
 

@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 import org.harbinger.api.Label;
-import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
 import org.harbinger.api.Rows;
 import org.harbinger.lab.evidence.QueryRecord;

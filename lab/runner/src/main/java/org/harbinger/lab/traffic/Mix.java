@@ -9,6 +9,7 @@ import org.harbinger.api.Query;
 import org.harbinger.api.Range;
 import org.harbinger.api.WireNames;
 import org.harbinger.field.scenario.Scenario.QuerySpec;
+import org.harbinger.lab.evidence.Blocks;
 import org.jspecify.annotations.Nullable;
 
 /** Draws queries from a scenario's mix. */
@@ -55,6 +56,9 @@ final class Mix {
                 .withSlackMeters(line.slackMeters().orElse(plain.slackMeters()))
                 .withMaxAgeSeconds(
                         line.maxAgeSeconds().isPresent() ? line.maxAgeSeconds().getAsInt() : null);
+        if (query.mode() == Mode.GROUPS) {
+            query = query.withGroupBy(Blocks.KEY);
+        }
         if (!line.leadSeconds().isEmpty()) {
             query = query.withLater(new LaterTime(true, Math.round(1000 * pick(line.leadSeconds(), 0, random))));
         }

@@ -1,0 +1,72 @@
+package org.harbinger.core.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class EnoughMatchesTest {
+    @Test
+    void aLoneSensorKeepsItsOwnChanceInAnyWeather() {
+        for (float disturbance : new float[] {0, 0.5f, 1}) {
+            assertThat(of(0.7).probability(1, disturbance)).isCloseTo(0.7f, within(1e-6f));
+        }
+    }
+
+    @Test
+    void neighboursFailTogetherMoreOftenInAStorm() {
+        EnoughMatches four = of(0.5, 0.5, 0.5, 0.5);
+        assertThat(four.probability(1, 0)).isBetween(0.92f, 1 - 0.0625f);
+        assertThat(four.probability(1, 1)).isLessThan(four.probability(1, 0) - 0.02f);
+        assertThat(four.probability(4, 1)).isGreaterThan(four.probability(4, 0) + 0.02f);
+    }
+
+    @Test
+    void saysWhenItCannotTell() {
+        assertThat(of(0.9, Double.NaN).probability(2, 0)).isNaN();
+        assertThat(of(0.9, Double.NaN).probability(1, 0)).isCloseTo(0.9f, within(1e-6f));
+        assertThat(of(0.9, Double.NaN, 0).probability(3, 0)).isZero();
+        assertThat(of(0.9999, 0.9999).probability(1, 0)).isEqualTo(0.9999f);
+    }
+
+    /** The chances of at least 1, 2, 3 and so on add up to the expected number, whichever way they are worked out. */
+    @Property(seed = "1", tries = 20)
+    void agreesWithTheExpectedNumberAndWithDrawsOfItsOwnModel(@ForAll long seed) {
+        Random random = new Random(seed);
+        int each = List.of(1, 7, 400).get(random.nextInt(3));
+        double[] chances = random.doubles(6).map(u -> u * u).toArray();
+        EnoughMatches enough = new EnoughMatches();
+        Arrays.stream(chances).forEach(p -> enough.add(p, each));
+        double mean = each * Arrays.stream(chances).sum();
+        double sum = IntStream.rangeClosed(1, 6 * each)
+                .mapToDouble(k -> enough.probability(k, 1))
+                .sum();
+        assertThat(sum).isCloseTo(mean, within(0.01 + 1e-3 * each));
+
+        int atLeast = (int) mean + 1;
+        int draws = 4_000;
+        int hits = 0;
+        for (int draw = 0; draw < draws; draw++) {
+            int shift = List.of(-1, 0, 0, 0, 0, 1).get(draw % 6);
+            int matches = 0;
+            for (int sensor = 0; sensor < 6 * each; sensor++) {
+                double p = chances[sensor % 6];
+                matches += random.nextDouble() < p + shift * p * (1 - p) ? 1 : 0;
+            }
+            hits += matches >= atLeast ? 1 : 0;
+        }
+        assertThat((double) enough.probability(atLeast, 1)).isCloseTo((double) hits / draws, within(0.03));
+    }
+
+    private static EnoughMatches of(double... chances) {
+        EnoughMatches enough = new EnoughMatches();
+        Arrays.stream(chances).forEach(p -> enough.add(p, 1));
+        return enough;
+    }
+}
