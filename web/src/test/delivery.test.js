@@ -108,7 +108,12 @@ test("a later reading that may be a push does not verify", () => {
 test("a group's counts lose their verified matches with its best row, and with those that are only counted", () => {
   const counts = () => ({ in_scope: 3, verified_match: 3, predicted_match: 0, unchecked: 0, rejected: 0 });
   const best = { id: "a", label: "verified-match", probability: 0.99, verified_until_ms: 3000 };
-  const answer = /** @type {any} */ ({ groups: [{ key: "b", counts: counts(), best }], counts: counts(), counted_until_ms: 2000, kind_max_age_s: 60 });
+  const answer = /** @type {any} */ ({
+    groups: [{ key: "b", counts: counts(), best }],
+    counts: counts(),
+    counted_until_ms: 2000,
+    kind_max_age_s: 60,
+  });
   demoteExpired({ kind: "k" }, answer, 2500);
   assert.deepEqual(answer.groups[0].counts, { ...counts(), verified_match: 1, unchecked: 2 });
   demoteExpired({ kind: "k" }, answer, 3000);

@@ -211,7 +211,8 @@ function requireRows({ mode, cursor, rejected, limit }, body) {
 function requireGroups(limit, body) {
   if (!Array.isArray(body.groups)) throw new TypeError("the reply has no groups");
   const grouped = body.groups.reduce((sum, group) => sum + group.counts.in_scope, 0);
-  if (limit === undefined && grouped !== body.counts.in_scope) throw new TypeError("its groups do not add up to its counts");
+  if (limit === undefined && grouped !== body.counts.in_scope)
+    throw new TypeError("its groups do not add up to its counts");
   return body;
 }
 

@@ -80,7 +80,10 @@ export interface Rejected extends Partial<Pick<Candidate, "lat" | "lon" | "expec
 }
 
 /** The sensors in scope that have one value of the `group_by` attribute. Its place is that of the most central of them. */
-export interface Group extends Pick<Answer, "counts" | "expected_matches" | "complete">, Pick<Candidate, "lat" | "lon" | "distance_m" | "along_m"> {
+export interface Group
+  extends
+    Pick<Answer, "counts" | "expected_matches" | "complete">,
+    Pick<Candidate, "lat" | "lon" | "distance_m" | "along_m"> {
   /** Null for the sensors that lack the attribute. */
   key: string | null;
   /** That at least `at_least` of them match. Null if too few have any evidence. */

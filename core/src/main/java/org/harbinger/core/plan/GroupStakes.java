@@ -41,6 +41,14 @@ final class GroupStakes {
         return shares;
     }
 
+    /** The share of the deciding groups that should have enough matches. Their errors are judged against it. */
+    static float expectedShare(Query query, Scope scope, SensorTable table) {
+        return (float) deciding(query, scope, Membership.of(query, scope, table).values()).stream()
+                .mapToDouble(members -> Stakes.known(chance(query, members, scope)))
+                .average()
+                .orElse(0);
+    }
+
     /** All groups, or those that rank no later than the last that will be listed. */
     private static List<IntList> deciding(Query query, Scope scope, Collection<IntList> all) {
         if (!query.ranksGroups()) {

@@ -59,7 +59,7 @@ final class Summary {
                 .forEach((kind, score) -> line(
                         "%-18s %14s %7.2f%% %7.2f%% %9.2f%% %12.3f %6.2f",
                         kind,
-                        kind.contains(" ")
+                        Score.isForm(kind)
                                 ? ""
                                 : String.format(
                                         Locale.ROOT,

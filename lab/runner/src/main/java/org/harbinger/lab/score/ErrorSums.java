@@ -40,6 +40,11 @@ public record ErrorSums(
                 listings.plus(other.listings));
     }
 
+    /** Without some answers that are among these, and that are no counts. */
+    ErrorSums minus(ErrorSums some) {
+        return plus(new ErrorSums(-some.weight, -some.matches, -some.missedMatches, -some.claims, -some.falseClaims));
+    }
+
     public double missedShare() {
         return Share.of(missedMatches, matches);
     }

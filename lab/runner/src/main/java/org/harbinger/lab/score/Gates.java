@@ -6,6 +6,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.harbinger.api.Mode;
+import org.harbinger.api.WireNames;
 
 /**
  * The gates that a contact figure must pass. {@code quality} and {@code slices} compare with the score of the {@code
@@ -36,12 +38,22 @@ public record Gates(Map<String, List<Limit>> limits) {
                 "quality",
                 Stream.concat(ours.kinds().keySet().stream(), poll.kinds().keySet().stream())
                         .distinct()
-                        .flatMap(subject -> qualityOf(subject, ours, poll).stream())
+                        .flatMap(subject -> qualityOf(subject, ours.errorsOf(subject), poll.errorsOf(subject)).stream())
                         .toList());
         limits.put(
                 "slices",
                 Stream.concat(slices(Slice.Part.HOUR, ours, poll).stream(), slicesOtherThanHours(ours, poll).stream())
                         .toList());
+        for (String kind : ours.kinds().keySet()) {
+            String any = kind + " " + WireNames.of(Mode.ANY);
+            if (ours.kinds().containsKey(any)) {
+                limits.computeIfAbsent("other-lines", _ -> new ArrayList<>())
+                        .addAll(qualityOf(
+                                kind,
+                                ours.errorsOf(kind).minus(ours.errorsOf(any)),
+                                poll.errorsOf(kind).minus(poll.errorsOf(any))));
+            }
+        }
         limits.putAll(withoutPoll(ours).limits());
         return new Gates(limits);
     }
@@ -125,13 +137,11 @@ public record Gates(Map<String, List<Limit>> limits) {
         return Stream.concat(ours.kinds().keySet().stream(), poll.kinds().keySet().stream())
                 .filter(subject -> Score.isSubjectOf(kind, subject))
                 .distinct()
-                .flatMap(subject -> qualityOf(subject, ours, poll).stream())
+                .flatMap(subject -> qualityOf(subject, ours.errorsOf(subject), poll.errorsOf(subject)).stream())
                 .toList();
     }
 
-    private static List<Limit> qualityOf(String kind, Score ours, Score poll) {
-        ErrorSums own = ours.errorsOf(kind);
-        ErrorSums reference = poll.errorsOf(kind);
+    private static List<Limit> qualityOf(String kind, ErrorSums own, ErrorSums reference) {
         List<Limit> limits = new ArrayList<>();
         for (ErrorKind measure : ErrorKind.values()) {
             boolean judged = measure.canJudge(own) && measure.canJudge(reference);

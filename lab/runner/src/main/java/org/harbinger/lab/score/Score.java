@@ -69,11 +69,15 @@ public record Score(
         }
     }
 
-    /** The name under which a query is scored. An easier form has its own, such as "parking-bay any", so that it hides no errors of the rest. */
+    /** The name under which a query is scored. An easier form has its own, such as "parking-bay any". Rows also count under their kind. */
     static String subjectOf(Query query) {
         return query.mode() == Mode.ANY || query.mode() == Mode.GROUPS
                 ? query.kind() + " " + WireNames.of(query.mode())
                 : query.kind();
+    }
+
+    public static boolean isForm(String subject) {
+        return subject.contains(" ");
     }
 
     static boolean isSubjectOf(String kind, String subject) {
@@ -120,7 +124,10 @@ public record Score(
 
     /** The unchecked sensors of all kinds. */
     public Share unchecked() {
-        return kinds.values().stream().map(OfKind::unchecked).reduce(Share.NONE, Share::plus);
+        return kinds.entrySet().stream()
+                .filter(own -> !isForm(own.getKey()))
+                .map(own -> own.getValue().unchecked())
+                .reduce(Share.NONE, Share::plus);
     }
 
     public ErrorSums errorsOf(String kind) {
