@@ -1,0 +1,23 @@
+# Groups
+
+## The problem
+
+An app that wanted a block with a free bay had to list every bay and multiply. That took 116 kB for 1,448 bays, treated neighbours as independent, and had bays read in blocks that were sure without them.
+
+## Where groups are summed up
+
+| Option | For | Against |
+|---|---|---|
+| Each shard sends a sum for each group | Any size of scope, and few bytes | A sensor that is changing shards can be in two sums, and only rows show that. It would need a second copy of the rules for moves and stale replicas. |
+| Shards list their sensors, and the coordinator sums up (kept) | Every promise of a listing holds with no new rule. | The scope is limited to one page, 10,000 sensors. |
+
+A count with `at_least` may cover a whole city, so it cannot use rows. Shards send its chances in about a hundred bins (`ChanceBins`), from which a sensor that was counted twice can be taken out again.
+
+## Neighbours err together
+
+`EnoughMatches` moves each chance p to p + s p (1 - p), by a shift s that the whole group shares. We chose this form because it leaves each sensor's own chance exactly as it is, so a group of one agrees with its row, and it needs no logarithm.
+A shift in the log-odds fails the first test. A mixture with "all move as one" gives a large count no extra spread.
+
+## What a read is worth
+
+A sensor's stake is its group's weight times the chance that it tips the group (`GroupStakes`). Every sensor of a deciding group also keeps an eighth of a listing's stake, so that its evidence is renewed.
