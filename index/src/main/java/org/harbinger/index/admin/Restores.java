@@ -23,6 +23,7 @@ import org.harbinger.index.metadata.MetadataCache;
 import org.harbinger.index.metadata.MetadataWriter;
 import org.harbinger.index.metadata.Recoveries;
 import org.harbinger.index.metadata.SharedGateways;
+import org.harbinger.index.metadata.StatedGeneration;
 import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.metadata.wire.ClusterEntry;
 import org.harbinger.index.metadata.wire.ClusterEntryOrBuilder;
@@ -94,11 +95,11 @@ record Restores(
     /** The stated generation follows the epoch that versions leap to, so that is taken past the old cluster's too. */
     CompletableFuture<Void> takeOver(long highestSeq, long highestVersion, ClusterGeneration old) {
         versions.require(ClusterVersion.RELEASE_0_5);
-        long oldEpoch = Topology.epochOf(old);
+        long oldEpoch = StatedGeneration.epochOf(old);
         RequestArrival arrival = deadline().arrival(); // The second step begins on another thread.
         return distrustAll(highestSeq, Math.max(highestVersion, Recoveries.versionFloor(oldEpoch)), true)
                 .thenCompose(_ -> arrival.during(() ->
-                        metadata.serve(deadline -> edit(deadline, cluster -> cluster.setFollowedId(old.cluster())))))
+                        metadata.serve(deadline -> edit(deadline, cluster -> StatedGeneration.takeOver(cluster, old)))))
                 .thenCompose(announcer::announce);
     }
 

@@ -187,6 +187,7 @@ public final class Recoveries {
         long epoch = epochAfter(epochOf(versionFloorOfWrites(seen)), outset.getWallMs());
         ClusterEntry.Builder cluster =
                 seen.cluster().toBuilder().setEpoch(epoch).setRecovering(true);
+        StatedGeneration.noteRecovery(cluster);
         outset.getLostServersList().forEach(name -> cluster.putWrittenOff(name, epoch));
         if (!seen.isRecovering()) {
             Repairs.Builder repairs = cluster.getRepairsBuilder();

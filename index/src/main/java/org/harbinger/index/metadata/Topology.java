@@ -127,11 +127,7 @@ public final class Topology {
                 || servers.size() > 1
                 || delta.getEntriesList().stream().anyMatch(entry -> entry.hasServer() && entry.getDeleted());
         generation = new ClusterGeneration(clusterId(), 2 * epoch() + (hasGrown ? 1 : 0));
-        statedGeneration = cluster.getFollowedId() == 0
-                ? generation
-                : new ClusterGeneration(
-                        cluster.getFollowedId(),
-                        2 * Math.max(epoch(), cluster.getRepairs().getRestoredEpoch()) + generation.number() % 2);
+        statedGeneration = StatedGeneration.of(cluster, generation);
     }
 
     /** Rises with every change; 0 until this server has joined a cluster. */
@@ -191,11 +187,6 @@ public final class Topology {
      */
     public ClusterGeneration statedGeneration() {
         return statedGeneration;
-    }
-
-    /** The epoch that a generation's number was made from. */
-    public static long epochOf(ClusterGeneration generation) {
-        return generation.number() / 2;
     }
 
     /** The epoch that last wrote a server off, or 0. What it stored in an earlier one belongs to a lost history. */

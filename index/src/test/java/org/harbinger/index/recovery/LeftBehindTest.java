@@ -39,6 +39,27 @@ class LeftBehindTest {
     }
 
     @Test
+    void shouldHaveGatewaysRefuseTheOldClusterThoughTheNewOneHasThemPaused() {
+        List<String> lost = lose(4);
+        TestCluster.GATEWAYS.forEach(id -> cluster.gateway(id).crash());
+        recover(lost);
+        cluster.await(cluster.admin()
+                .putGateways(TestCluster.GATEWAYS.stream()
+                        .map(id -> new Gateway(id, id + ":1", 1_000, true))
+                        .toList()));
+        cluster.runSeconds(5);
+        TestCluster.GATEWAYS.forEach(cluster::startGateway);
+        cluster.runSeconds(5);
+        cluster.machine("s4").losePower();
+
+        startAfter(cluster, lost, 0);
+        MetadataWaits.goOn(cluster); // The operator is wrong.
+
+        assertThat(cluster.completeIds("s0")).as("the old cluster serves").isPresent();
+        assertThat(sensorsReadAfter(5)).isZero();
+    }
+
+    @Test
     void shouldLetTheOldClusterReadNothingThroughGatewaysThatHaveRestarted() {
         List<String> lost = lose(4);
         recover(lost);

@@ -3,11 +3,11 @@ package org.harbinger.index.restore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.harbinger.api.ClusterGeneration;
 import org.harbinger.api.GenerationFence;
 import org.harbinger.index.MetadataWaits;
 import org.harbinger.index.Rescues;
 import org.harbinger.index.TestCluster;
-import org.harbinger.knownbugs.KnownBug;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -34,18 +34,34 @@ class ForcedOldClusterTest {
     }
 
     @Test
-    @KnownBug(
-            value = "Its recovery is the later one by the clock: journal/bugs/forced-old-cluster-wins.md",
-            failsWith = "a client takes the new cluster's answers")
     void shouldNotTurnClientsAgainstTheNewCluster() {
         old.await(old.admin().forceRecovery(List.of("s0")));
 
-        GenerationFence client = new GenerationFence();
-        client.admits(next.node().topology().statedGeneration());
-        client.admits(old.node().topology().statedGeneration());
+        assertClientsPrefer(next, old.node().topology().statedGeneration());
+    }
 
-        assertThat(client.admits(next.node().topology().statedGeneration()))
-                .as("a client takes the new cluster's answers")
-                .isTrue();
+    @Test
+    void shouldNotTurnClientsAgainstTheReplacementOfAReplacement() {
+        List<String> lost = List.of("n1", "n2");
+        next.settle();
+        ClusterGeneration before = next.node().topology().statedGeneration();
+        lost.forEach(server -> next.machine(server).losePower());
+        TestCluster third = Rescues.replace(next, List.of("n0"));
+        MetadataWaits.startAfter(next, lost, 3_600);
+
+        next.await(next.admin().forceRecovery(List.of("n0")));
+
+        assertClientsPrefer(next, before);
+        assertClientsPrefer(third, next.node().topology().statedGeneration());
+    }
+
+    private static void assertClientsPrefer(TestCluster later, ClusterGeneration earlier) {
+        ClusterGeneration stated = later.node().topology().statedGeneration();
+        GenerationFence client = new GenerationFence();
+        assertThat(client.admits(earlier)).isTrue();
+
+        assertThat(client.admits(stated)).isTrue();
+        assertThat(client.admits(earlier)).isFalse();
+        assertThat(stated.toString()).as("as the JavaScript client reads it").matches("[0-9a-f]+\\.\\d{1,15}");
     }
 }

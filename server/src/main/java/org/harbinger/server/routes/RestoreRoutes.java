@@ -23,6 +23,7 @@ import org.harbinger.index.admin.Admin;
 import org.harbinger.index.directory.BackedUp;
 import org.harbinger.index.metadata.ApiKey;
 import org.harbinger.index.metadata.Recoveries;
+import org.harbinger.index.metadata.StatedGeneration;
 import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.shard.SavedOrders;
 import org.harbinger.index.shard.wire.LocationEpoch;
@@ -227,7 +228,7 @@ public final class RestoreRoutes {
         if (stated == null
                 || stated.cluster() == 0
                 || stated.number() < 0
-                || Topology.epochOf(stated) >= Recoveries.epochOf(Recoveries.MAX_SEQ)) {
+                || StatedGeneration.epochOf(stated) >= Recoveries.epochOf(Recoveries.MAX_SEQ)) {
             throw Refusal.invalid(field, "must be the generation that the backup has");
         }
         return stated;
