@@ -40,7 +40,7 @@ record ApiRequest<T>(
         READ,
         /** A read that is usually quick, and that keeps trying for as long as the write that waits for it would. */
         TICKETS,
-        /** Never sent to a second server while the first may still act on it: a few, such as a split, would be made twice. */
+        /** Sent to one server at a time: a few, such as a split, would be made twice. */
         WRITE
     }
 

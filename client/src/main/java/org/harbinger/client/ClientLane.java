@@ -31,6 +31,8 @@ final class ClientLane {
     /** A server is crowded with this many more requests under way than twice the average. */
     private static final int CROWD_SURPLUS = 3;
 
+    private static final long SPREAD_NANOS = 5_000_000_000L;
+
     private final Transport transport;
     private final SuspendWatch suspends;
     private final GenerationFence generations;
@@ -47,6 +49,7 @@ final class ClientLane {
 
     private final Set<Watch> watches = new LinkedHashSet<>();
     private int nextLink;
+    private long spreadUntilNanos;
     private boolean closed;
 
     ClientLane(
@@ -64,6 +67,7 @@ final class ClientLane {
         this.pacer = new SendPacer(transport);
         this.holders = new Holders(servers);
         servers.forEach(server -> links.add(new ServerLink(server, transport, caller, timeoutNanos)));
+        spreadUntilNanos = nowNanos();
         nextLink = random().nextInt(links.size());
     }
 
@@ -174,12 +178,49 @@ final class ClientLane {
         return holders;
     }
 
-    /** A server that is not {@code excluded}: a healthy one that holds the place, or else the next in turn. */
+    /** A server that is not {@code excluded}: a healthy one that holds the place, or else the next in turn. Near ones come first. */
     @Nullable
     ServerLink pick(List<ServerLink> excluded, Holders.@Nullable Place place, long nowNanos) {
-        ServerLink near = pickNear(excluded, holders.of(place), nowNanos);
-        if (near != null) {
-            return near;
+        int[] holding = holders.of(place);
+        List<ServerLink> far = farAmong(holding, excluded, nowNanos);
+        if (far.isEmpty()) {
+            return pick(excluded, holding, links.size(), nowNanos);
+        }
+        int sharing = links.size() - far.size();
+        far.addAll(excluded);
+        return pick(far, holding, sharing, nowNanos);
+    }
+
+    /** The near servers may be too few for the load, so distance counts for nothing for a while. */
+    void noteOverload() {
+        spreadUntilNanos = nowNanos() + SPREAD_NANOS;
+    }
+
+    /** The servers that are far, beside the nearest good one of those {@code holding} the place, or of all if none is known to. */
+    private List<ServerLink> farAmong(int[] holding, List<ServerLink> excluded, long nowNanos) {
+        long nearestNanos = RoundTrip.UNKNOWN;
+        int candidates = holding.length == 0 ? links.size() : holding.length;
+        for (int i = 0; i < candidates; i++) {
+            ServerLink link = links.get(holding.length == 0 ? i : holding[i]);
+            if (link.roundTrip().nanos() < nearestNanos && !excluded.contains(link) && link.isPreferred(nowNanos)) {
+                nearestNanos = link.roundTrip().nanos();
+            }
+        }
+        List<ServerLink> far = new ArrayList<>(0);
+        for (int i = 0; i < links.size() && nowNanos - spreadUntilNanos >= 0; i++) {
+            if (links.get(i).isFar(nearestNanos)) {
+                links.get(i).passOver(nowNanos);
+                far.add(links.get(i));
+            }
+        }
+        return far;
+    }
+
+    /** {@code sharing} servers are meant to have the requests that are under way. */
+    private @Nullable ServerLink pick(List<ServerLink> excluded, int[] holding, int sharing, long nowNanos) {
+        ServerLink holder = pickHolder(excluded, holding, sharing, nowNanos);
+        if (holder != null) {
+            return holder;
         }
         ServerLink next = Link.best(links, nextLink, excluded, nowNanos);
         nextLink = links.indexOf(next) + 1;
@@ -193,16 +234,16 @@ final class ClientLane {
      * <p>A holder that has just come back is spared only by a server that has not. After a power cut all are cold, and
      * passing searches between them would double their work.
      */
-    private @Nullable ServerLink pickNear(List<ServerLink> excluded, int[] near, long nowNanos) {
-        if (near.length == 0) {
+    private @Nullable ServerLink pickHolder(List<ServerLink> excluded, int[] holding, int sharing, long nowNanos) {
+        if (holding.length == 0) {
             return null;
         }
-        int crowd = overflows ? 2 * caller.callsUnderWay() / links.size() + CROWD_SURPLUS : Integer.MAX_VALUE;
-        int first = random().nextInt(near.length);
+        int crowd = overflows ? 2 * caller.callsUnderWay() / sharing + CROWD_SURPLUS : Integer.MAX_VALUE;
+        int first = random().nextInt(holding.length);
         ServerLink best = null;
         ServerLink cold = null;
-        for (int i = 0; i < near.length; i++) {
-            ServerLink link = links.get(near[(first + i) % near.length]);
+        for (int i = 0; i < holding.length; i++) {
+            ServerLink link = links.get(holding[(first + i) % holding.length]);
             if (isOpen(link, excluded, best == null ? crowd : best.underWay(), nowNanos)) {
                 best = link;
             } else if (link.isCold(nowNanos)
@@ -213,7 +254,7 @@ final class ClientLane {
             }
         }
         for (int i = 0; best == null && i < links.size(); i++) {
-            ServerLink link = links.get((near[0] + i) % links.size());
+            ServerLink link = links.get((holding[0] + i) % links.size());
             boolean helps = cold == null || !link.isCold(nowNanos);
             best = helps && isOpen(link, excluded, crowd, nowNanos) ? link : null;
         }

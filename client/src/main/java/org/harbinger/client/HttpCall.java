@@ -20,6 +20,11 @@ import tools.jackson.core.JacksonException;
 final class HttpCall<T> extends Call<T, ServerLink> {
     private static final long DEADLINE_NANOS = 5_000_000_000L;
     static final long TICKETS_DEADLINE_NANOS = 35_000_000_000L;
+    private static final long SILENCE_NANOS = 1_000_000_000;
+
+    /** On a thin link, a write's own body holds up the pings. */
+    private static final long SLOWEST_BYTE_NANOS = 10_000;
+
     private static final String UNTRUSTED =
             "its certificate is not trusted for that name; name its authority with --trust, or trust() in Java";
 
@@ -70,7 +75,7 @@ final class HttpCall<T> extends Call<T, ServerLink> {
         return greets ? new Greeting(attempt).send() : sendRequest(attempt);
     }
 
-    /** A write cannot leave a hung server, whose kernel still takes connections. So it first asks for a sign of life. */
+    /** A hung server's kernel still takes connections, and a write that it has taken is in doubt. So it first asks for a sign of life. */
     private final class Greeting implements Line.Listener {
         private final Attempt attempt;
         private Runnable cancel = () -> {};
@@ -118,18 +123,59 @@ final class HttpCall<T> extends Call<T, ServerLink> {
             fail(unwanted);
             return () -> {};
         }
-        return attempt.link().line().send(message, new Line.Listener() {
-            @Override
-            public void replied(Line.Response response) {
-                read(response, attempt);
-            }
+        return new Sending(attempt).send(message);
+    }
 
-            @Override
-            public void failed(Throwable cause) {
-                tries.lost(cause);
-                lose(cause, attempt);
+    /** One try. A write with a ticket is safe to repeat, so it leaves a server that has gone silent, as if the connection had broken. */
+    private final class Sending implements Line.Listener {
+        private final Attempt attempt;
+        private Runnable hangUp = () -> {};
+        private boolean over;
+
+        Sending(Attempt attempt) {
+            this.attempt = attempt;
+        }
+
+        Runnable send(Line.Message message) {
+            hangUp = attempt.link().line().send(message, this)::cancel;
+            if (request.kind() == ApiRequest.Kind.WRITE
+                    && message.headers().containsKey(TicketQueue.HEADER)
+                    && !lane.hasOneServer()) {
+                lane.schedule(SILENCE_NANOS + message.body().length * SLOWEST_BYTE_NANOS, this::leaveIfSilent);
             }
-        })::cancel;
+            return this::callOff;
+        }
+
+        private void leaveIfSilent() {
+            if (over) {
+                return;
+            }
+            if (attempt.link().isDown() && !attempt.link().wasHeardLately(lane.nowNanos())) {
+                callOff();
+                failed(new IOException("it has gone silent"));
+            } else {
+                lane.schedule(SILENCE_NANOS / 4, this::leaveIfSilent);
+            }
+        }
+
+        private void callOff() {
+            over = true;
+            hangUp.run();
+        }
+
+        @Override
+        public void replied(Line.Response response) {
+            over = true;
+            attempt.link().roundTrip().add(attempt.sentNanos(), lane.nowNanos());
+            read(response, attempt);
+        }
+
+        @Override
+        public void failed(Throwable cause) {
+            over = true;
+            tries.lost(cause);
+            lose(cause, attempt);
+        }
     }
 
     private void read(Line.Response response, Attempt attempt) {
@@ -143,6 +189,9 @@ final class HttpCall<T> extends Call<T, ServerLink> {
         String holders = response.header(SearchUrl.HOLDERS_HEADER);
         if (holders != null && request.place() != null) {
             lane.holders().learn(request.place(), holders);
+        }
+        if (response.status() == 429) {
+            lane.noteOverload();
         }
         if (response.status() >= 300) {
             tries.refused(response.status());

@@ -11,6 +11,7 @@ import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.ToIntFunction;
+import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.harbinger.client.transport.Line;
@@ -33,6 +34,7 @@ final class VirtualTransport implements Transport {
     Function<URI, Line.Headers> replyHeaders = _ -> Line.Headers.NONE;
     String answer = ANSWER;
     long replyMillis = 1;
+    ToLongFunction<URI> distanceMillis = _ -> 0;
     LongSupplier otherReplyMillis = () -> 1;
     int hangUps;
     Map<String, String> lastHeaders = Map.of();
@@ -90,7 +92,7 @@ final class VirtualTransport implements Transport {
             int code = status.applyAsInt(server);
             boolean[] wanted = {code != SILENCE};
             long millis = message.target().startsWith("/v1/search") ? replyMillis : otherReplyMillis.getAsLong();
-            schedule(millis * 1_000_000, () -> {
+            schedule((millis + distanceMillis.applyAsLong(server)) * 1_000_000, () -> {
                 if (wanted[0]) {
                     onHeard.run();
                     byte[] body =
