@@ -34,4 +34,14 @@ Closing the busiest host's newcomers unread would raise the rate at which this b
 | `TCP_DEFER_ACCEPT` in the real server, so that the kernel holds silent connections | In the silent flood 51 requests were answered within 2.4 s, against 20 within 7.1 s without it. In the flood with searches, 3 of 10 had no reply, against 1 of 13. The script still failed, so it was not kept. |
 
 **Why no change to the server can make it pass.** Until it is accepted, an attempt shows only its address, which here is the same for the flood and the operator. So the kernel drops them alike once they come faster than the server accepts, and a flood with more cores can always do that.
-Where the flood has other addresses, a filter in the kernel could drop just those. That is a firewall's job, and was not tried in the server.
+
+**A flood from another host is fixed.** While a listener's queue is over three quarters full, `AcceptQueue` attaches a filter to it that drops the attempts of the hosts which have lately dialled most, until it is half empty. A classic BPF filter needs no privilege.
+The HTTP port, the cluster port and gateways all have it. `flood_from_another_host.py` is the same script with the flood on another loopback address. One run each, on a busy machine:
+
+| Flood | Before: answered, no reply in 10 s, the slowest | After |
+|---|---|---|
+| Silent connections | 16, 1, 10 s | 112, 0, 0.4 s |
+| Connections with a search each | 19, 0, 5.6 s | 73, 0, 0.6 s |
+
+`AcceptQueueTest` has it on a real listener, over IPv4 only. The cost is that one host's burst finds 3,072 places where it had 4,096. A flood spread over more than 32 hosts is not kept out, and nor is one through the same proxy as the others.
+We did not build a listener for each hash of the address (`SO_REUSEPORT`). It needs no watching, but some hosts would always share the flood's queue, and two servers given the same port by mistake would both get it.

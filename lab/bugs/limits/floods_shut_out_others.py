@@ -18,6 +18,7 @@ import resource
 import selectors
 import socket
 import struct
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -25,6 +26,7 @@ from common import CONTROL, Lone, run
 from rig import BASE
 
 SECONDS, MOST_OPEN = 12, 6_000
+IP_BIND_ADDRESS_NO_PORT = 24
 SEARCH = "/v1/search?kind=bike-dock&gte=5&wait_ms=0&lat=51.5&lon=0&radius=2km"
 
 
@@ -32,6 +34,9 @@ def dial(request):
     link = socket.socket()
     link.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
     link.setblocking(False)
+    if "--other-host" in sys.argv:
+        link.setsockopt(socket.IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1)
+        link.bind(("127.0.0.2", 0))
     link.connect_ex(("127.0.0.1", BASE + 1))
     offer(link, request)
     return link

@@ -74,7 +74,7 @@ final class TlsEndpoint implements Endpoint {
                 .group(host.acceptor(), loops)
                 .channel(NettyTransport.serverChannel())
                 .option(ChannelOption.SO_REUSEADDR, true)
-                .handler(new Turnstile())
+                .handler(AcceptQueue.before(new Turnstile()))
                 .childHandler(initializer(this::accept))
                 .bind(wanted.toListenOn(local))
                 .awaitUninterruptibly();

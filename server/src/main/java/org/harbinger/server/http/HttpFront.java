@@ -35,6 +35,7 @@ import org.harbinger.api.ClusterGeneration;
 import org.harbinger.api.Refusal;
 import org.harbinger.index.metadata.ApiKey;
 import org.harbinger.index.search.AppLanes;
+import org.harbinger.runtime.AcceptQueue;
 import org.harbinger.runtime.ByteBudget;
 import org.harbinger.runtime.Descriptors;
 import org.harbinger.runtime.FairQueue;
@@ -161,7 +162,7 @@ public final class HttpFront implements AutoCloseable {
                 .option(ChannelOption.SO_BACKLOG, 4096)
                 .childOption(ChannelOption.SO_SNDBUF, SEND_BUFFER_BYTES)
                 .childOption(ChannelOption.RECVBUF_ALLOCATOR, READ_BUFFERS)
-                .handler(new ConnectionLimiter(channels, maxConnections, reserve.loop()))
+                .handler(AcceptQueue.before(new ConnectionLimiter(channels, maxConnections, reserve.loop())))
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
