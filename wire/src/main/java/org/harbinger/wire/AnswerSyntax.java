@@ -3,6 +3,7 @@ package org.harbinger.wire;
 import java.util.OptionalLong;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Rows;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How one {@link Format} spells the parts of an answer. {@link AnswerEncoder} decides their order: {@link #open}, the
@@ -24,6 +25,9 @@ interface AnswerSyntax {
 
     /** {@code countedForMillis} is how long the verified matches last that no row gives a time for, if there are any. */
     void close(Bytes out, Answer answer, OptionalLong countedForMillis);
+
+    /** Until it is given null, it may compress the rows that it writes into a block of the same piece. */
+    default void compressInto(@Nullable DeflateBlock block) {}
 
     /** Told of each piece but the last, before it is sent. */
     default void sent(Bytes piece) {}

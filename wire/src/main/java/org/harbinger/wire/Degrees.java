@@ -6,6 +6,7 @@ import static org.harbinger.wire.Bytes.LONGS;
 final class Degrees {
     private static final long TENTH = 100_000_000;
 
+    private final byte[] text = new byte[Literal.MOST_BYTES];
     private double toBillionths;
     private long stemBillionths = -TENTH;
     private long stem;
@@ -18,15 +19,23 @@ final class Degrees {
             toBillionths = Math.copySign(1e9, degrees);
             stemBillionths = (long) Math.rint(degrees * toBillionths) / TENTH * TENTH;
             // With a one in its last place, a number has all eight digits after the stem.
-            byte[] text = new byte[Literal.MOST_BYTES];
             stemBytes = JsonText.ninePlaces(text, 0, (stemBillionths + 1) * (toBillionths < 0 ? -1 : 1)) - Long.BYTES;
             stem = (long) LONGS.get(text, 0);
         }
     }
 
+    /** The stem's text in its first {@link #stemBytes}, and a word that differs for each stem. */
+    long stem() {
+        return stem;
+    }
+
+    int stemBytes() {
+        return stemBytes;
+    }
+
     /** The billionths after the stem, which are eight digits if the coordinate has this stem. */
     long rest(double degrees) {
-        return (long) Math.rint(degrees * toBillionths) - stemBillionths;
+        return JsonText.nearest(degrees * toBillionths) - stemBillionths;
     }
 
     /** Writes the stem and the digits of a {@link #rest} that is not zero. */

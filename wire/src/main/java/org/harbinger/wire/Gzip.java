@@ -2,6 +2,7 @@ package org.harbinger.wire;
 
 import java.util.zip.CRC32;
 import java.util.zip.Deflater;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One gzip stream (RFC 1952), made of pieces that are each compressed alone. So it holds no compressor between them,
@@ -17,8 +18,22 @@ public final class Gzip {
     private int sentCrc;
     private long sentBytes;
 
-    public Gzip(Format format) {
+    /** What the encoder has already compressed of the present piece. */
+    private @Nullable DeflateBlock begun;
+
+    Gzip(Format format) {
         this.format = format;
+    }
+
+    /** Null unless the format is JSON. The same thread must compress this piece before it begins any other. */
+    @Nullable
+    DeflateBlock beginPiece() {
+        begun = isJson() ? DeflateBlock.begin() : null;
+        return begun;
+    }
+
+    private boolean isJson() {
+        return format == Format.JSON || format == Format.GEOJSON;
     }
 
     /** Replaces the contents of {@code out} with a compressed piece. Only a {@code last} one may be made again. */
@@ -27,8 +42,8 @@ public final class Gzip {
         if (sentBytes == 0) {
             out.put(HEADER);
         }
-        if (format == Format.JSON || format == Format.GEOJSON) {
-            RowDeflater.deflate(plain, last, out);
+        if (isJson()) {
+            (begun == null ? DeflateBlock.begin() : begun).finish(plain, last, out);
         } else {
             deflate(plain, last, out);
         }
@@ -39,6 +54,7 @@ public final class Gzip {
             out.putInt(crc);
             out.putInt((int) (sentBytes + plain.size()));
         } else {
+            begun = null;
             sentCrc = crc;
             sentBytes += plain.size();
         }

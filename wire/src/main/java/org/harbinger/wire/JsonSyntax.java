@@ -13,6 +13,7 @@ import org.harbinger.api.Counts;
 import org.harbinger.api.Projection;
 import org.harbinger.api.Query;
 import org.harbinger.api.Rows;
+import org.jspecify.annotations.Nullable;
 
 /** Spells an answer as JSON, or as a GeoJSON collection whose features are the candidates. */
 final class JsonSyntax implements AnswerSyntax {
@@ -48,6 +49,11 @@ final class JsonSyntax implements AnswerSyntax {
         if (shown.listsRejected()) {
             out.put(REJECTED);
         }
+    }
+
+    @Override
+    public void compressInto(@Nullable DeflateBlock block) {
+        writer.compressInto(block);
     }
 
     @Override

@@ -103,7 +103,7 @@ class AnswerCodecTest {
     @ValueSource(ints = {200, 1 << 20})
     void aPauseWhileCompressingDemotesWhatRanOut(int pieceBytes) throws IOException {
         AnswerEncoder encoder = new AnswerEncoder(Format.JSON, QUERY, Samples.answer(3, 40), 0);
-        Gzip gzip = new Gzip(Format.JSON);
+        Gzip gzip = encoder.gzip();
         Bytes piece = new Bytes();
         Bytes packed = new Bytes();
         ByteArrayOutputStream all = new ByteArrayOutputStream();

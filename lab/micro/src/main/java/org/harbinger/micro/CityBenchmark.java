@@ -194,14 +194,14 @@ public final class CityBenchmark {
 
     private void encode(Query query, Answer answer) {
         AnswerEncoder encoder = new AnswerEncoder(format, query, answer, 0);
-        Gzip stream = new Gzip(format);
+        Gzip stream = gzip ? encoder.gzip() : null;
         for (boolean last = false; !last; ) {
             last = !encoder.nextPiece(piece, PIECE_BYTES);
             if (last) {
                 encoder.appendTail(piece, () -> 0, city::nowMillis);
             }
             end(Stage.ENCODE);
-            if (gzip) {
+            if (stream != null) {
                 stream.compress(piece, last, packed);
                 end(Stage.GZIP);
             }

@@ -78,14 +78,14 @@ public class EncodeBenchmark {
     /** Gives the bytes that would be sent. */
     private int encode(Format format, boolean compressed) {
         AnswerEncoder encoder = new AnswerEncoder(format, query, answers.get(next++ & 7), 0);
-        Gzip gzip = new Gzip(format);
+        Gzip gzip = compressed ? encoder.gzip() : null;
         int bytes = 0;
         for (boolean more = true; more; ) {
             more = encoder.nextPiece(piece, PIECE_BYTES);
             if (!more) {
                 encoder.appendTail(piece, () -> 0, () -> Town.NOW_MILLIS);
             }
-            if (compressed) {
+            if (gzip != null) {
                 gzip.compress(piece, !more, packed);
             }
             bytes += (compressed ? packed : piece).size();
