@@ -43,6 +43,17 @@ class SingleFlightCacheTest {
     }
 
     @Test
+    void quickWorkIsRenewedLateAndSteadyCallersStillNeverWait() {
+        callAndPause(20, 50);
+        calls.clear();
+        for (int i = 0; i < 200; i++) {
+            callAndPause(20, 50);
+        }
+        assertThat(calls).hasSize(200).allMatch(call -> call.waitedNanos < 10 * MILLI && call.ageNanos < LIFE_NANOS);
+        assertThat(started).isBetween(13, 16);
+    }
+
+    @Test
     void nobodyGetsWorkThatHadOutlivedItsLife() {
         SplittableRandom random = new SplittableRandom(7);
         for (int i = 0; i < 2_000; i++) {
