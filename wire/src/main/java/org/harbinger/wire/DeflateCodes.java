@@ -30,8 +30,9 @@ final class DeflateCodes {
     /** By length. */
     static final int[] MATCHES = matchCodes();
 
-    static final int[] NEAR_DISTANCES =
-            IntStream.range(0, NEAR_BYTES).map(bytes -> distance(Math.max(1, bytes))).toArray();
+    static final int[] NEAR_DISTANCES = IntStream.range(0, NEAR_BYTES)
+            .map(bytes -> distance(Math.max(1, bytes)))
+            .toArray();
     /** The codes of every two bytes, of which a few hundred are ever used. A zero byte has none. */
     static final int[] PAIRS = pairCodes();
 
@@ -55,7 +56,8 @@ final class DeflateCodes {
         return joined(DISTANCES[2 * extraBits + (back >> extraBits)], code(back & ((1 << extraBits) - 1), extraBits));
     }
 
-    // The digits have the shortest codes, so each one's code is its own four bits in reverse. These two steps turn a word of RowDigits
+    // The digits have the shortest codes, so each one's code is its own four bits in reverse. These two steps turn a
+    // word of RowDigits
     // into the codes of its eight digits.
 
     static long reverseDigits(long digits) {

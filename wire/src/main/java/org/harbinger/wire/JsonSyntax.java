@@ -79,7 +79,7 @@ final class JsonSyntax implements AnswerSyntax {
     @Override
     public int candidates(Bytes out, Rows rows, int[] order, int from, int to, int untilBytes, long arrivedNanos) {
         int next = writer.candidates(out, rows, order, from, to, untilBytes, arrivedNanos);
-        dropCommaIf(next == order.length, out);
+        dropCommaIf(next == rows.size(), out);
         return next;
     }
 

@@ -117,11 +117,15 @@ final class RowDigits {
             float probability = RowCells.probability(cells, row);
             int age = RowCells.ageSeconds(cells, row);
             int verdict = rows.verdict(row);
-            out[HEADS + n] = (long) start << Integer.SIZE | ((RowCells.idEnd(cells, row) - start) << Byte.SIZE | verdict);
+            out[HEADS + n] =
+                    (long) start << Integer.SIZE | ((RowCells.idEnd(cells, row) - start) << Byte.SIZE | verdict);
             out[n * WORDS + PROBABILITY] = 100L * Probabilities.tenThousandths(probability);
             out[n * WORDS + AGE] = age;
             read |= (seq | -seq) >>> 63 << n;
-            if (!isUsual(probability) || age < 0 || age > MOST || Rows.labelIn(verdict) == Label.VERIFIED_MATCH.ordinal()) {
+            if (!isUsual(probability)
+                    || age < 0
+                    || age > MOST
+                    || Rows.labelIn(verdict) == Label.VERIFIED_MATCH.ordinal()) {
                 misfits |= 1L << n;
             }
         }
@@ -169,7 +173,9 @@ final class RowDigits {
             double rounded = Math.rint(value * 1e4);
             long scaled = JsonText.nearest(rounded);
             if (rounded / 1e4 != value // See JsonText.exact.
-                    || !(isUpTo(scaled, MOST / 10) && isUpTo(seq, MOST) && isUpTo(millis, JsonText.MILLIS_PER_DAY - 1))) {
+                    || !(isUpTo(scaled, MOST / 10)
+                            && isUpTo(seq, MOST)
+                            && isUpTo(millis, JsonText.MILLIS_PER_DAY - 1))) {
                 misfits |= Long.lowestOneBit(left);
                 continue;
             }

@@ -67,10 +67,13 @@ class UsualRowsTest {
         Rows rows = new Rows(0);
         SplittableRandom random = new SplittableRandom(3);
         for (int i = 0; i < 500; i++) {
-            int row = rows.add(("dock-" + i).getBytes(UTF_8), Label.PREDICTED_MATCH, (float) random.nextDouble(0.9, 0.99));
-            rows.setPlace(row, random.nextDouble(51.41, 51.49), random.nextDouble(-0.19, -0.11), random.nextDouble(2e3));
+            int row = rows.add(
+                    ("dock-" + i).getBytes(UTF_8), Label.PREDICTED_MATCH, (float) random.nextDouble(0.9, 0.99));
+            rows.setPlace(
+                    row, random.nextDouble(51.41, 51.49), random.nextDouble(-0.19, -0.11), random.nextDouble(2e3));
             rows.setAgeSeconds(row, random.nextInt(900));
-            rows.setReading(row, random.nextInt(30), 1 + random.nextInt(999), MIDNIGHT_MILLIS + random.nextInt(900_000));
+            rows.setReading(
+                    row, random.nextInt(30), 1 + random.nextInt(999), MIDNIGHT_MILLIS + random.nextInt(900_000));
         }
         JsonRows writer = new JsonRows(false, Samples.QUERY);
         DeflateBlock block = DeflateBlock.begin();
@@ -155,7 +158,8 @@ class UsualRowsTest {
                         row,
                         odd(random, rarity, rounded(random, 1e3), -1, -0.0, 999.9999, 1e3, 0.12345, 1e300),
                         (long) odd(random, rarity, 1 + rounded(random, 1e8), 99_999_999, 1e8, 1e15),
-                        MIDNIGHT_MILLIS + (long) odd(random, rarity, (i - 100) * 77_777, 0, -1, 86_399_999, 86_400_000));
+                        MIDNIGHT_MILLIS
+                                + (long) odd(random, rarity, (i - 100) * 77_777, 0, -1, 86_399_999, 86_400_000));
             }
             rows.setTexts(row, "Dock".getBytes(UTF_8), Attributes.of(Map.of("kind", "e")));
             rows.setEstimate(row, new ValueEstimate(1.5, 0, 3));
