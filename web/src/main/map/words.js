@@ -13,6 +13,7 @@ const REASONS = {
   "not-waited": "no fresh reading in time",
   "not-worth-a-read": "not worth its battery",
   lapsed: "it matched when read, but that has lapsed",
+  asleep: "it sleeps, and cannot be asked",
   "no-model": "no forecast yet",
   "shard-unavailable": "its servers are not answering",
 };

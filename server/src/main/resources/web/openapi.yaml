@@ -212,6 +212,21 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/BulkReport"}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/readings/coverage:
+    post:
+      operationId: stateCoverage
+      tags: [Sensors]
+      summary: Say that a source has missed none of its sensors' messages
+      description: >-
+        The silence of a sensor with `heartbeat_s` is evidence only while its gateway has stated this up to the last 30 s. Send it every 5 s.
+        It is kept only in memory. It gets a 409 until an upgrade from 0.4.0 is finalized.
+      security: [{key: []}, {operator: []}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Coverage"}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/CoverageTaken"}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/sensor-lookups:
     post:
       operationId: lookUpSensors
@@ -975,10 +990,10 @@ components:
       properties:
         id: {type: string}
         label: {enum: [verified-match, predicted-match, unchecked, rejected], description: "Only a group's best row can be rejected. A sensor is unchecked, however sure its forecast is, after two misses in a row, while stuck, and when unread for max_age_s"}
-        reason: {enum: [budget, gateway-busy, no-reply, not-waited, not-worth-a-read, no-model, shard-unavailable], description: "Why an unchecked sensor was not read. `budget` includes the few seconds of rest after each read, an app's spent allowance of reads, and a paused sensor or gateway. In a complete answer, shard-unavailable means that the shard could not start a read just then."}
+        reason: {enum: [budget, gateway-busy, no-reply, not-waited, not-worth-a-read, no-model, shard-unavailable, asleep], description: "Why an unchecked sensor was not read. `budget` includes the few seconds of rest after each read, an app's spent allowance of reads, and a paused sensor or gateway. In a complete answer, shard-unavailable means that the shard could not start a read just then."}
         verified_for_ms: {type: integer, description: "How long it stays verified, counted from when the request reached the server. It passes 5000 if the search waited for the reading."}
         probability: {type: [number, "null"], minimum: 0, maximum: 1, description: "The forecast probability of a match, from 0.0001 to 0.9999, rounded down to four places. It is 0 if the sensor is out of service, and null if there is no evidence. A verified entry has one to fall back on."}
-        age_s: {type: integer, description: "The age of the newest reading behind the forecast, imported history included. A report counts as 10 s old when it is heard."}
+        age_s: {type: integer, description: "The age of the newest reading behind the forecast, imported history included."}
         lat: {type: number, description: "Absent in GeoJSON"}
         lon: {type: number, description: "Absent in GeoJSON"}
         distance_m: {type: number, description: "Only for a circle"}
@@ -1034,6 +1049,9 @@ components:
         out_of_service: {type: boolean, description: "It matches nothing, and is not read"}
         reports: {type: boolean, deprecated: true, description: "Releases up to 0.4.0 could ask such a sensor to report by itself, which is called arming it. Turning it on is refused, and finalizing the upgrade turns it off."}
         device: {type: [string, integer], description: "Names a battery that several sensors share; empty for none. A write is refused with 409 if their reads_per_hour, with those given up in the past hour, would add up to over 30. It cannot go with reports."}
+        heartbeat_s: {type: integer, minimum: 0, maximum: 86400, description: "It pushes every change, and its value at least this often, so its silence is evidence while its source states its coverage. At least 10, or 0 for none. It needs a gateway."}
+        reach: {enum: [always, on-wake], description: "With on-wake, it is read only just after its gateway has heard it wake, and no search waits for it"}
+        reads_per_day: {type: integer, minimum: 0, maximum: 720, description: "The most contacts in any 24 hours, which are spread evenly. 0 for no daily limit."}
         attributes: {$ref: "#/components/schemas/Attributes", description: "These replace all of the sensor's attributes"}
         attribute_changes: {$ref: "#/components/schemas/Attributes", description: "These are merged into the sensor's attributes. An empty value removes its key."}
         same_sensor: {type: boolean, description: "If true, the write is refused if the id belongs to a sensor over 1 km away or of another kind"}
@@ -1050,6 +1068,9 @@ components:
         out_of_service: {type: boolean, description: "It matches nothing, and is not read"}
         reports: {type: boolean, deprecated: true, description: "Releases up to 0.4.0 could ask such a sensor to report by itself, which is called arming it. Turning it on is refused, and finalizing the upgrade turns it off."}
         device: {type: [string, integer], description: "Names a battery that several sensors share; empty for none. A write is refused with 409 if their reads_per_hour, with those given up in the past hour, would add up to over 30. It cannot go with reports."}
+        heartbeat_s: {type: integer, minimum: 0, maximum: 86400, description: "It pushes every change, and its value at least this often, so its silence is evidence while its source states its coverage. At least 10, or 0 for none. It needs a gateway."}
+        reach: {enum: [always, on-wake], description: "With on-wake, it is read only just after its gateway has heard it wake, and no search waits for it"}
+        reads_per_day: {type: integer, minimum: 0, maximum: 720, description: "The most contacts in any 24 hours, which are spread evenly. 0 for no daily limit."}
         name: {type: string}
         attributes: {$ref: "#/components/schemas/Attributes", description: "These are merged into the sensor's attributes. An empty value removes its key."}
     SensorState:
@@ -1068,6 +1089,9 @@ components:
         out_of_service: {type: boolean, description: "It matches nothing, and is not read"}
         reports: {type: boolean, deprecated: true, description: "Releases up to 0.4.0 could ask such a sensor to report by itself, which is called arming it. Turning it on is refused, and finalizing the upgrade turns it off."}
         device: {type: string, description: "Only if it shares a battery with other sensors"}
+        heartbeat_s: {type: integer, description: "Only if it has one"}
+        reach: {enum: [on-wake], description: "Only if it sleeps"}
+        reads_per_day: {type: integer, description: "Only if it has a daily limit"}
         attributes: {$ref: "#/components/schemas/Attributes"}
         version: {type: integer, format: int64}
         reading: {anyOf: [{$ref: "#/components/schemas/Reading"}, {type: "null"}]}
@@ -1101,6 +1125,19 @@ components:
         model_version: {type: integer}
         model: {type: string, contentEncoding: base64}
         order: {type: string, contentEncoding: base64, description: "Only with the model. A restore needs it to show a push that is still waiting, and to put later readings in order."}
+    Coverage:
+      type: object
+      required: [since, through]
+      properties:
+        gateway: {type: string, description: "Required with the operator's token. A key names its own."}
+        since: {type: string, format: date-time, description: "The source has listened without a break since then"}
+        through: {type: string, format: date-time, description: "The cluster has acknowledged all that it heard up to then"}
+    CoverageTaken:
+      type: object
+      required: [gateway, current]
+      properties:
+        gateway: {type: string}
+        current: {type: boolean, description: "False if `through` is over 30 s ago, so that no silence counts"}
     Estimate:
       type: object
       description: The numbers are null if nothing has been read or imported.
@@ -1116,6 +1153,8 @@ components:
         age_s: {type: [integer, "null"], description: "The age of its newest reading, imported history included"}
         probability: {type: [number, "null"], description: "The probability that the value is in the range, if one was given"}
         doubt: {enum: [out-of-service, no-evidence, silent, stuck, old-evidence, null], description: "Why a search would not go by this forecast"}
+        silence: {enum: [source-unheard, awaits-push, heartbeat-overdue, counts], description: "Only with heartbeat_s: whether its silence is evidence now, or why not"}
+        message_loss: {type: number, description: "Only with heartbeat_s: the share of its messages that are taken to be lost"}
         forecast_for: {type: [string, "null"], format: date-time, description: "The later time that was asked about"}
     SensorPage:
       type: object

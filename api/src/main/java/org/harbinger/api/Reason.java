@@ -8,5 +8,6 @@ public enum Reason {
     NOT_WAITED,
     NOT_WORTH_A_READ,
     NO_MODEL,
-    SHARD_UNAVAILABLE
+    SHARD_UNAVAILABLE,
+    ASLEEP
 }

@@ -30,12 +30,53 @@ public record SensorDraft(
         @Nullable Map<String, String> attributes,
         @Nullable Map<String, String> attributeChanges,
         @Nullable Boolean sameSensor,
-        @Nullable String device)
+        @Nullable String device,
+        @Nullable Integer heartbeatSeconds,
+        @Nullable Reach reach,
+        @Nullable Integer readsPerDay)
         implements SensorWrite {
     /** A sensor that is relocated usually stays in its neighbourhood. */
     private static final double FURTHEST_MOVE_METERS = 1_000;
 
-    /** A draft that says nothing of a shared device. */
+    /** A draft that says nothing of a heartbeat, of sleep or of a daily limit. */
+    public SensorDraft(
+            String id,
+            String kind,
+            String gateway,
+            double lat,
+            double lon,
+            @Nullable String name,
+            @Nullable Integer capacity,
+            @Nullable Integer readsPerHour,
+            @Nullable Boolean paused,
+            @Nullable Boolean outOfService,
+            @Nullable Boolean reports,
+            @Nullable Map<String, String> attributes,
+            @Nullable Map<String, String> attributeChanges,
+            @Nullable Boolean sameSensor,
+            @Nullable String device) {
+        this(
+                id,
+                kind,
+                gateway,
+                lat,
+                lon,
+                name,
+                capacity,
+                readsPerHour,
+                paused,
+                outOfService,
+                reports,
+                attributes,
+                attributeChanges,
+                sameSensor,
+                device,
+                null,
+                null,
+                null);
+    }
+
+    /** A draft that says nothing of a shared device either. */
     public SensorDraft(
             String id,
             String kind,
@@ -136,10 +177,13 @@ public record SensorDraft(
                 attributes,
                 otherAttributeChanges,
                 sameSensor,
-                device);
+                device,
+                heartbeatSeconds,
+                reach,
+                readsPerDay);
     }
 
-    /** Whether it takes any field from what is registered, or from the defaults. */
+    /** Whether it takes any field from what is registered, or from the defaults, apart from the three that 0.4.0 could not state. */
     public boolean leavesFieldsOut() {
         return Stream.of(name, capacity, readsPerHour, paused, outOfService, reports, attributes, device)
                 .anyMatch(Objects::isNull);
@@ -167,7 +211,10 @@ public record SensorDraft(
                 requireNonNullElse(reports, base.reports()),
                 Attributes.of(requireNonNullElse(attributes, base.attributes()))
                         .with(requireNonNullElse(attributeChanges, Attributes.NONE)),
-                requireNonNullElse(device, base.device()));
+                requireNonNullElse(device, base.device()),
+                requireNonNullElse(heartbeatSeconds, base.heartbeatSeconds()),
+                requireNonNullElse(reach, base.reach()),
+                requireNonNullElse(readsPerDay, base.readsPerDay()));
     }
 
     /** Whether a registered sensor is of this kind and within a kilometre. Ids from two files may well coincide. */

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param probability that it matches the range asked about, if one was
  * @param doubt why a search would not go by this forecast; null if it would
  * @param forecastFor the later time that was asked about, or null
+ * @param silence whether its silence is evidence now, or why not; null unless it has a heartbeat
+ * @param messageLoss the share of its messages that are taken to be lost; null unless it has a heartbeat
  */
 public record SensorEstimate(
         String id,
@@ -24,7 +26,35 @@ public record SensorEstimate(
         @Nullable Long ageSeconds,
         @Nullable Double probability,
         @Nullable Doubt doubt,
-        @Nullable Instant forecastFor) {
+        @Nullable Instant forecastFor,
+        @Nullable Silence silence,
+        @Nullable Double messageLoss) {
+
+    /** One of a sensor with no heartbeat. */
+    public SensorEstimate(
+            String id,
+            String kind,
+            String unit,
+            @Nullable Double expected,
+            @Nullable Double low,
+            @Nullable Double high,
+            double coverage,
+            @Nullable Long ageSeconds,
+            @Nullable Double probability,
+            @Nullable Doubt doubt,
+            @Nullable Instant forecastFor) {
+        this(id, kind, unit, expected, low, high, coverage, ageSeconds, probability, doubt, forecastFor, null, null);
+    }
+
+    /** Where several hold, the first is given. */
+    public enum Silence {
+        /** Its gateway has stated no {@link Coverage} that reaches up to the present. */
+        SOURCE_UNHEARD,
+        /** Messages may have gone unheard since its last push. */
+        AWAITS_PUSH,
+        HEARTBEAT_OVERDUE,
+        COUNTS
+    }
 
     /** Where several hold, the first is given. */
     public enum Doubt {

@@ -34,7 +34,7 @@ final class FileOptions {
             paramLabel = "FIELD=NAME",
             showDefaultValue = Visibility.NEVER,
             description =
-                    "Where to find a field, as in lat=Y. The fields: id, kind, gateway, lat, lon, lat_hemisphere, lon_hemisphere, point, name, capacity, reads_per_hour, paused, out_of_service, reports, device, time, date, value, url.")
+                    "Where to find a field, as in lat=Y. The fields: id, kind, gateway, lat, lon, lat_hemisphere, lon_hemisphere, point, name, capacity, reads_per_hour, paused, out_of_service, reports, device, heartbeat_s, reach, reads_per_day, time, date, value, url.")
     Map<Column, String> columns = new EnumMap<>(Column.class);
 
     @Option(

@@ -22,6 +22,7 @@ import org.harbinger.gateway.mqtt.Broker;
 import org.harbinger.gateway.mqtt.MessageReader.Quantity;
 import org.harbinger.gateway.mqtt.MqttBridge;
 import org.harbinger.gateway.push.ClusterDates;
+import org.harbinger.gateway.push.CoverageStatements;
 import org.harbinger.gateway.push.OwnReadsFirst;
 import org.harbinger.gateway.push.SiblingPushes;
 import org.harbinger.gateway.push.Uploader;
@@ -117,7 +118,7 @@ final class GatewayCommand implements Callable<Integer> {
                 "cannot be used with --mqtt or --gbfs; run a gateway for each");
         try (HarbingerClient client = cluster.connect()) {
             if (mqtt != null) {
-                followBroker(mqtt, uploaderOf(client));
+                followBroker(mqtt, client);
             } else if (gbfs != null) {
                 followFeed(gbfs, client);
             } else {
@@ -127,11 +128,17 @@ final class GatewayCommand implements Callable<Integer> {
         return 0;
     }
 
-    private void followBroker(MqttOptions mqtt, Uploader uploader) throws IOException, InterruptedException {
+    private void followBroker(MqttOptions mqtt, HarbingerClient client) throws IOException, InterruptedException {
+        Uploader uploader = uploaderOf(client);
+        Pusher pusher = ClusterOptions.pusher(client);
+        // A key names its own gateway, which the bridge's id need not.
+        String gateway = ClusterOptions.token().isEmpty() ? "" : Objects.toString(id, "");
+        CoverageStatements coverages =
+                new CoverageStatements(coverage -> pusher.cover(gateway, coverage), RealHost.CLOCK);
         Broker broker = BadUsage.unlessUnderstood(() -> mqtt.broker(sourceTrusted));
         Function<String, List<Quantity>> quantities = quantitiesOfDevice();
-        try (MqttBridge bridge =
-                new MqttBridge(BadUsage.unlessUnderstood(() -> mqtt.reader(quantities)), uploader, RealHost.CLOCK)) {
+        try (MqttBridge bridge = new MqttBridge(
+                BadUsage.unlessUnderstood(() -> mqtt.reader(quantities)), uploader, coverages, RealHost.CLOCK)) {
             uploader.awaitCluster();
             bridge.connect(
                     broker,

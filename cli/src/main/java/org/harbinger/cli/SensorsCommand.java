@@ -7,7 +7,9 @@ import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import org.harbinger.api.Reach;
 import org.harbinger.api.SensorDraft;
+import org.harbinger.api.WireNames;
 import org.harbinger.client.Operator;
 import org.harbinger.transfer.Pages;
 import org.harbinger.wire.Json;
@@ -79,6 +81,24 @@ final class SensorsCommand {
                                     "The battery that it shares with other sensors. Their budgets may add up to 30.")
                     @Nullable
                     String device,
+            @Option(
+                            names = "--reads-per-day",
+                            paramLabel = "N",
+                            description = "A limit for any 24 hours, or 0 for none.")
+                    @Nullable
+                    Integer readsPerDay,
+            @Option(
+                            names = "--reach",
+                            paramLabel = "WHEN",
+                            description = "always, or on-wake for a device that sleeps.")
+                    @Nullable
+                    String reach,
+            @Option(
+                            names = "--heartbeat-s",
+                            paramLabel = "SECONDS",
+                            description = "It pushes every change, and its value at least this often. 0 if not.")
+                    @Nullable
+                    Integer heartbeatSeconds,
             @Option(names = "--lat", required = true, paramLabel = "DEGREES") Double lat,
             @Option(names = "--lon", required = true, paramLabel = "DEGREES") Double lon,
             @Option(names = "--name", paramLabel = "TEXT") @Nullable String name,
@@ -107,7 +127,10 @@ final class SensorsCommand {
                         null,
                         attributes,
                         null,
-                        device)
+                        device,
+                        heartbeatSeconds,
+                        reach == null ? null : WireNames.parse(Reach.class, "reach", reach),
+                        readsPerDay)
                 .checked());
         report(cluster.call("PUT", pathOf(id), sensor));
     }

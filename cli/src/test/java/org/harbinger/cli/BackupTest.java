@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import org.harbinger.api.Family;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
+import org.harbinger.api.Reach;
 import org.harbinger.api.Sensor;
 import org.harbinger.ports.Ports;
 import org.harbinger.wire.Json;
@@ -28,7 +29,10 @@ import tools.jackson.databind.node.ObjectNode;
 class BackupTest {
     private static final List<Sensor> SENSORS = IntStream.range(0, 50)
             .mapToObj(n -> new Sensor("é/" + n, n % 2 == 0 ? "noise" : "bike-dock", "g", n, -n, "\"" + n, n, 12, false)
-                    .withDevice(n == 0 ? "post" : "", 12))
+                    .withDevice(n == 0 ? "post" : "", 12)
+                    .withHeartbeatSeconds(n % 5 * 600)
+                    .withReach(n % 7 == 6 ? Reach.ON_WAKE : Reach.ALWAYS)
+                    .withReadsPerDay(n % 3 * 360))
             .toList();
     private static final SensorState.LastReading READING =
             new SensorState.LastReading(1, 7, Instant.parse("2026-01-01T00:00:00Z"));

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.harbinger.api.Coverage;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.PushedReading;
 import org.harbinger.api.Refusal;
@@ -79,6 +80,24 @@ class MqttRestartsTest {
 
             assertThat(awaitReadings(SENSORS))
                     .allSatisfy((id, value) -> assertThat(id).isEqualTo("d" + value));
+        }
+    }
+
+    @Test
+    void theBridgesCoverageBeginsAnewWhenTheBrokerRestarts() throws Exception {
+        try (var bridge = new RunningBridge(broker, true, uploader)) {
+            Coverage first = bridge.coverages.take();
+            assertThat(bridge.coverages.take().sinceMillis()).isEqualTo(first.sinceMillis());
+
+            broker.close();
+            long stoppedMillis = System.currentTimeMillis();
+            broker.start();
+
+            Coverage next;
+            do {
+                next = bridge.coverages.take();
+            } while (next.throughMillis() <= stoppedMillis);
+            assertThat(next.sinceMillis()).isGreaterThanOrEqualTo(stoppedMillis);
         }
     }
 

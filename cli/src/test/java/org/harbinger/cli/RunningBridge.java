@@ -4,8 +4,11 @@ import java.io.IOException;
 import java.net.URI;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.harbinger.api.Coverage;
 import org.harbinger.gateway.ReplyFormat;
 import org.harbinger.gateway.TlsFiles;
 import org.harbinger.gateway.mqtt.Broker;
@@ -19,6 +22,8 @@ import tools.jackson.core.JsonPointer;
 
 /** A bridge for plain JSON under {@code docks/}, on a thread of its own. */
 final class RunningBridge implements AutoCloseable {
+    final BlockingQueue<Coverage> coverages = new LinkedBlockingQueue<>();
+
     private final MqttBridge bridge;
     private final ExecutorService thread = Executors.newSingleThreadExecutor();
 
@@ -34,7 +39,7 @@ final class RunningBridge implements AutoCloseable {
                 JsonPointer.compile("/id"),
                 Set.of(),
                 id -> List.of(new MessageReader.Quantity(id, ReplyFormat.UNDECLARED)));
-        bridge = new MqttBridge(reader, uploader, RealHost.CLOCK);
+        bridge = new MqttBridge(reader, uploader, coverages::add, RealHost.CLOCK);
         try {
             bridge.connect(
                     new Broker(URI.create("mqtt://127.0.0.1:" + broker.port), user, "", TlsFiles.NONE, version5),

@@ -1,16 +1,19 @@
 package org.harbinger.client;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.harbinger.api.Coverage;
 import org.harbinger.api.PushedReading;
 import org.harbinger.api.Refusal;
 import org.harbinger.client.transport.Line;
 import org.harbinger.wire.BulkReport;
 import org.harbinger.wire.Json;
 import org.harbinger.wire.PushLines;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Hands a cluster the readings that sensors have sent by themselves. It is thread-safe.
@@ -42,9 +45,30 @@ public final class Pusher {
         return SplitBatches.sendReadings(jsonLines.clone(), this::send); // The caller may use its buffer again.
     }
 
+    /**
+     * Says that this source has missed nothing, which makes the silence of its sensors with heartbeats evidence. Call it every few
+     * seconds, and only for times up to which every {@link #push} has completed.
+     *
+     * @param gateway empty for the one that the key pushes for
+     * @return false if the coverage ends too long ago to count
+     */
+    public CompletableFuture<Boolean> cover(String gateway, Coverage coverage) {
+        ObjectNode body = Json.MAPPER
+                .createObjectNode()
+                .put("since", Instant.ofEpochMilli(coverage.sinceMillis()).toString())
+                .put("through", Instant.ofEpochMilli(coverage.throughMillis()).toString());
+        return post(
+                PushLines.COVERAGE_PATH,
+                Json.MAPPER.writeValueAsBytes(gateway.isEmpty() ? body : body.put("gateway", gateway)),
+                (reply, server, sentNanos) -> Json.MAPPER
+                        .readTree(reply.body(), 0, reply.length())
+                        .path("current")
+                        .asBoolean());
+    }
+
     /** The servers' Unix time, cut to whole seconds, for a sender that dates readings by its own clock. Servers up to 0.3.0 give none. */
     public CompletableFuture<OptionalLong> serverMillis() {
-        return post(new byte[0], (reply, server, sentNanos) -> {
+        return post(PushLines.PATH, new byte[0], (reply, server, sentNanos) -> {
             String seconds = reply.header(PushLines.TIME_HEADER);
             return seconds == null ? OptionalLong.empty() : OptionalLong.of(1000 * Long.parseLong(seconds));
         });
@@ -52,14 +76,15 @@ public final class Pusher {
 
     private CompletableFuture<BulkReport> send(byte[] jsonLines) {
         return post(
+                PushLines.PATH,
                 jsonLines,
                 (reply, server, sentNanos) -> Json.MAPPER.readValue(reply.body(), 0, reply.length(), BulkReport.class));
     }
 
-    private <T> CompletableFuture<T> post(byte[] jsonLines, ApiRequest.Reader<T> reader) {
+    private <T> CompletableFuture<T> post(String path, byte[] jsonLines, ApiRequest.Reader<T> reader) {
         ApiRequest<T> request = new ApiRequest<>(
                 ApiRequest.Kind.READ,
-                waitMillis -> new Line.Message("POST", PushLines.PATH, headers, jsonLines),
+                waitMillis -> new Line.Message("POST", path, headers, jsonLines),
                 WAIT_NANOS,
                 reader,
                 reply -> true,

@@ -22,6 +22,7 @@ import org.harbinger.server.ogc.OgcRoutes;
 import org.harbinger.server.routes.AccessRoutes;
 import org.harbinger.server.routes.CatalogRoutes;
 import org.harbinger.server.routes.ClusterRoutes;
+import org.harbinger.server.routes.CoverageRoute;
 import org.harbinger.server.routes.OverviewRoute;
 import org.harbinger.server.routes.QualityRoute;
 import org.harbinger.server.routes.ReadingsRoute;
@@ -93,6 +94,7 @@ public final class ApiServer implements AutoCloseable {
         Gatekeeper gatekeeper = new Gatekeeper(node, standIn, origins);
         routes.add(new CreationRoute(node, gatekeeper, plan).route());
         routes.add(ReadingsRoute.of(node, gatekeeper::keyOfPush));
+        routes.add(CoverageRoute.of(node, gatekeeper::keyOfPush));
         watches = new WatchRoute(node, shapes, gatekeeper::permitWatch, WatchMetrics.register(node, metrics));
         routes.addAll(watches.routes());
 

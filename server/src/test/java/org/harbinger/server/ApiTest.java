@@ -267,6 +267,48 @@ class ApiTest {
     }
 
     @Test
+    void aSensorHasAHeartbeatSleepAndADailyLimitAndItsSourceStatesItsCoverage() throws Exception {
+        String path = "/v1/sensors/beating";
+        String bay = "'kind':'parking-bay','lat':12,'lon':12,'reads_per_hour':0";
+        ok("PUT", "/v1/gateways/street", "{}");
+        assertThat(refusal(400, "PUT", path, "{" + bay + ",'heartbeat_s':60}")).isEqualTo("heartbeat_s");
+        ok("PUT", path, "{" + bay + ",'gateway':'street','heartbeat_s':600}");
+        ok("PATCH", path, "{'reach':'on-wake','reads_per_day':24}");
+        assertThat(ok("PUT", path, "{" + bay + ",'gateway':'street'}")
+                        .path("change")
+                        .asString())
+                .isEqualTo("unchanged");
+        assertThat(ok("GET", path, "").toString())
+                .contains("\"heartbeat_s\":600,\"reach\":\"on-wake\",\"reads_per_day\":24");
+        assertThat(refusal(400, "PATCH", path, "{'heartbeat_s':9}")).isEqualTo("heartbeat_s");
+        assertThat(refusal(400, "PATCH", path, "{'reach':'never'}")).isEqualTo("reach");
+        assertThat(refusal(400, "PATCH", path, "{'reads_per_day':721}")).isEqualTo("reads_per_day");
+        assertThat(ok("GET", path + "/estimate", "").path("silence").asString()).isEqualTo("awaits-push");
+
+        String coverage = "/v1/readings/coverage";
+        String times = "'since':'2020-01-01T00:00:00Z','through':'2021-01-01T00:00:00Z'";
+        Map<String, String> source = keyIn(ok("PUT", "/v1/keys/source", "{'push':'street'}"));
+        assertThat(call(200, "POST", coverage, "{" + times + "}", source).toString())
+                .isEqualTo("{\"gateway\":\"street\",\"current\":false}");
+        call(400, "POST", coverage, "{'gateway':'g'," + times + "}", source);
+        call(401, "POST", coverage, "{'gateway':'street'," + times + "}", Map.of());
+        assertThat(refusal(400, "POST", coverage, "{" + times + "}")).isEqualTo("gateway");
+        assertThat(refusal(400, "POST", coverage, "{'gateway':'nowhere'," + times + "}"))
+                .isEqualTo("gateway");
+        assertThat(refusal(400, "POST", coverage, "{'gateway':'street'," + times.replace("2020", "2022") + "}"))
+                .isEqualTo("since");
+        assertThat(refusal(400, "POST", coverage, "{'gateway':'street'," + times.replace("2021", "2099") + "}"))
+                .isEqualTo("through");
+
+        ok("PATCH", path, "{'heartbeat_s':0,'reach':'always','reads_per_day':0}");
+        assertThat(ok("GET", path, "").propertyNames()).doesNotContain("heartbeat_s", "reach", "reads_per_day");
+        assertThat(ok("GET", path + "/estimate", "").propertyNames()).doesNotContain("silence", "message_loss");
+        for (String thing : List.of("keys/source", "sensors/beating", "gateways/street")) {
+            ok("DELETE", "/v1/" + thing, "");
+        }
+    }
+
+    @Test
     void aLineThatGivesNoValueLeavesItsSensorUnchecked() throws Exception {
         ok("PUT", "/v1/sensors/weir", "{'kind':'river-gauge','lat':11,'lon':11,'reads_per_hour':0}");
         Instant time = Instant.now().minusSeconds(60);

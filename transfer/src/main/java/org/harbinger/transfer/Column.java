@@ -21,6 +21,9 @@ public enum Column {
     OUT_OF_SERVICE(""),
     REPORTS(""),
     DEVICE(""),
+    HEARTBEAT_S(""),
+    REACH(""),
+    READS_PER_DAY(""),
     TIME("timestamp datetime takenat"),
     /** Goes with a {@link #TIME} of day, or stands in for it. */
     DATE(""),

@@ -2,9 +2,11 @@ package org.harbinger.transfer;
 
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.harbinger.api.Reach;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
 import org.harbinger.api.SensorDraft;
@@ -24,7 +26,10 @@ final class Drafts {
             Column.PAUSED,
             Column.OUT_OF_SERVICE,
             Column.REPORTS,
-            Column.DEVICE);
+            Column.DEVICE,
+            Column.HEARTBEAT_S,
+            Column.REACH,
+            Column.READS_PER_DAY);
 
     private Drafts() {}
 
@@ -61,7 +66,10 @@ final class Drafts {
                         null,
                         attributes,
                         options.allowReplace() ? null : true,
-                        deviceOf(row))
+                        deviceOf(row),
+                        Numbers.count(Column.HEARTBEAT_S, row.text(Column.HEARTBEAT_S)),
+                        reachOf(row),
+                        Numbers.count(Column.READS_PER_DAY, row.text(Column.READS_PER_DAY)))
                 .checked();
         SecondPlace.requireSame(row, draft);
         return draft;
@@ -72,6 +80,17 @@ final class Drafts {
         boolean isId =
                 Objects.equals(row.layout().nameOf(Column.DEVICE), row.layout().nameOf(Column.ID));
         return isId || row.text(Column.DEVICE).isEmpty() ? null : row.text(Column.DEVICE);
+    }
+
+    private static @Nullable Reach reachOf(Row row) {
+        return switch (row.text(Column.REACH).toLowerCase(Locale.ROOT)) {
+            case "" -> null;
+            case "always" -> Reach.ALWAYS;
+            case "on-wake" -> Reach.ON_WAKE;
+            default ->
+                throw Refusal.invalid(
+                        "reach", "must be always or on-wake; if the column means something else, rename it");
+        };
     }
 
     /** Refuses a word that stands for a missing id, such as NULL, unless it is {@code allowed}. */
@@ -98,7 +117,9 @@ final class Drafts {
                 Column.LON,
                         BigDecimal.valueOf(sensor.lon()).stripTrailingZeros().toPlainString(),
                 Column.CAPACITY, sensor.capacity(),
-                Column.READS_PER_HOUR, sensor.readsPerHour());
+                Column.READS_PER_HOUR, sensor.readsPerHour(),
+                Column.HEARTBEAT_S, sensor.heartbeatSeconds(),
+                Column.READS_PER_DAY, sensor.readsPerDay());
         fields.forEach((column, had) -> {
             boolean keptIfBlank = (had instanceof Integer || column == Column.DEVICE)
                     && row.text(column).isEmpty();
@@ -142,7 +163,10 @@ final class Drafts {
                 draft.attributes(),
                 draft.attributeChanges(),
                 draft.sameSensor(),
-                draft.device());
+                draft.device(),
+                draft.heartbeatSeconds(),
+                draft.reach(),
+                draft.readsPerDay());
     }
 
     private static String textOr(Row row, Column column, @Nullable String fallback) {

@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.function.Predicate;
 import org.harbinger.api.Sensor;
+import org.harbinger.api.WireNames;
 import org.harbinger.wire.Json;
 import org.harbinger.wire.SensorState;
 import tools.jackson.databind.node.ObjectNode;
@@ -62,7 +63,7 @@ public final class Export {
         return switch (format) {
             // Without the byte-order mark, Excel takes UTF-8 for a Windows code page.
             case CSV ->
-                "\uFEFFid,kind,gateway,lat,lon,name,capacity,reads_per_hour,paused,out_of_service,reports,attributes,device\r\n";
+                "\uFEFFid,kind,gateway,lat,lon,name,capacity,reads_per_hour,paused,out_of_service,reports,attributes,device,heartbeat_s,reach,reads_per_day\r\n";
             case JSONL -> "";
             case GEOJSON -> "{\"type\":\"FeatureCollection\",\"features\":[";
             case GBFS ->
@@ -102,7 +103,10 @@ public final class Export {
                 sensor.attributes().isEmpty()
                         ? ""
                         : CellText.guard(Json.MAPPER.writeValueAsString(sensor.attributes())),
-                CellText.guard(sensor.device()));
+                CellText.guard(sensor.device()),
+                Integer.toString(sensor.heartbeatSeconds()),
+                WireNames.of(sensor.reach()),
+                Integer.toString(sensor.readsPerDay()));
     }
 
     private static ObjectNode feature(Sensor sensor) {

@@ -13,6 +13,7 @@ import java.util.SplittableRandom;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.harbinger.api.Reach;
 import org.harbinger.api.Sensor;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -59,8 +60,10 @@ class RoundTripTest {
         assertThat(desk.registry.sensors).as(report.summary()).containsOnlyKeys(ids);
         assertThat(desk.registry.sensors.values()).map(Sensor::name).containsOnly("'; a");
         assertThat(desk.export(Export.Format.CSV))
-                .as("with a blank device")
-                .contains(rows.stream().map(row -> row.replace("\r", ",\r")).toList());
+                .as("with the later columns")
+                .contains(rows.stream()
+                        .map(row -> row.replace("\r", ",,0,always,0\r"))
+                        .toList());
     }
 
     @ParameterizedTest
@@ -122,6 +125,19 @@ class RoundTripTest {
                 Sensor.of("a", "bike-dock", "g", 1, 2).withAttributes(Map.of("device", "SDS011")),
                 Sensor.of("b", "bike-dock", "g", 1, 2).withDevice("007", 10),
                 Sensor.of("c", "bike-dock", "g", 1, 2).withDevice("=post 7", 20));
+        Desk to = new Desk(folder);
+        to.load(from.export(format));
+        assertThat(to.registry.sensors).isEqualTo(from.registry.sensors);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aHeartbeatSleepAndADailyLimitComeBack(Export.Format format, @TempDir Path folder) throws IOException {
+        Desk from = new Desk(folder);
+        from.register(
+                Sensor.of("a", "bike-dock", "g", 1, 2).withHeartbeatSeconds(86_400),
+                Sensor.of("b", "bike-dock", "g", 1, 2).withReach(Reach.ON_WAKE).withReadsPerDay(48),
+                Sensor.of("c", "bike-dock", "g", 1, 2).withAttributes(Map.of("reach", "Upper Thames")));
         Desk to = new Desk(folder);
         to.load(from.export(format));
         assertThat(to.registry.sensors).isEqualTo(from.registry.sensors);

@@ -4,6 +4,7 @@ import java.util.List;
 import org.harbinger.api.Family;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
+import org.harbinger.api.Reach;
 import org.harbinger.api.SensorDraft;
 import org.harbinger.api.WireNames;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Bodies {
     private static final List<String> SENSOR_FIELDS = List.of(
-            ("id kind gateway lat lon name capacity reads_per_hour paused out_of_service reports device attributes attribute_changes same_sensor"
+            ("id kind gateway lat lon name capacity reads_per_hour paused out_of_service reports device heartbeat_s reach reads_per_day attributes attribute_changes same_sensor"
                             + " version reading reads_left budget_pending misses stuck answered_out_of_service model_version model model_outdated liabilities moved_at small_moves order")
                     .split(" "));
 
@@ -37,8 +38,15 @@ public final class Bodies {
                         fields.optionalTexts("attributes"),
                         fields.optionalTexts("attribute_changes"),
                         fields.optionalFlag("same_sensor"),
-                        fields.has("device") ? fields.id("device") : null)
+                        fields.has("device") ? fields.id("device") : null,
+                        fields.has("heartbeat_s") ? fields.integer("heartbeat_s", 0) : null,
+                        fields.has("reach") ? reach(fields) : null,
+                        fields.has("reads_per_day") ? fields.integer("reads_per_day", 0) : null)
                 .checked();
+    }
+
+    public static Reach reach(Fields fields) {
+        return WireNames.parse(Reach.class, "reach", fields.text("reach"));
     }
 
     public static Model model(Fields fields, @Nullable String pathId) {

@@ -2,7 +2,11 @@ package org.harbinger.wire;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.ByteArrayOutputStream;
+import org.harbinger.api.Reach;
 import org.harbinger.api.Sensor;
+import org.harbinger.api.SensorDraft;
+import org.harbinger.api.SensorEstimate;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.json.JsonFactory;
@@ -24,6 +28,8 @@ public final class Json {
             .propertyNamingStrategy(new ShortUnits())
             .enumNamingStrategy(EnumNamingStrategies.KEBAB_CASE)
             .addMixIn(Sensor.class, RareMembers.class)
+            .addMixIn(SensorDraft.class, NewerDraftMembers.class)
+            .addMixIn(SensorEstimate.class, HeartbeatMembers.class)
             .build();
 
     /** As {@link #MAPPER}, for writes. It states an empty member too, since one that is left out keeps its value. */
@@ -46,11 +52,55 @@ public final class Json {
         return out.toByteArray();
     }
 
-    /** Few sensors share a device, so the others do not mention one. */
+    /** Most sensors have none of these, and do not mention them. */
+    @SuppressWarnings("UnusedMethod") // Jackson reads their annotations.
     private interface RareMembers {
         @JsonInclude(JsonInclude.Include.NON_EMPTY)
-        @SuppressWarnings("UnusedMethod") // Jackson reads its annotation.
         String device();
+
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+        int heartbeatSeconds();
+
+        @JsonInclude(value = JsonInclude.Include.CUSTOM, valueFilter = UsualReach.class)
+        Reach reach();
+
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+        int readsPerDay();
+    }
+
+    /** Jackson leaves out a value that this equals. */
+    static final class UsualReach {
+        @Override
+        public boolean equals(@Nullable Object value) {
+            return value == Reach.ALWAYS;
+        }
+
+        @Override
+        public int hashCode() {
+            return Reach.ALWAYS.ordinal();
+        }
+    }
+
+    /** Servers of 0.4.0 refuse these names, even with null. */
+    @SuppressWarnings("UnusedMethod")
+    private interface NewerDraftMembers {
+        @JsonInclude(JsonInclude.Include.NON_NULL)
+        Integer heartbeatSeconds();
+
+        @JsonInclude(JsonInclude.Include.NON_NULL)
+        Reach reach();
+
+        @JsonInclude(JsonInclude.Include.NON_NULL)
+        Integer readsPerDay();
+    }
+
+    @SuppressWarnings("UnusedMethod")
+    private interface HeartbeatMembers {
+        @JsonInclude(JsonInclude.Include.NON_NULL)
+        SensorEstimate.Silence silence();
+
+        @JsonInclude(JsonInclude.Include.NON_NULL)
+        Double messageLoss();
     }
 
     private static final class ShortUnits extends PropertyNamingStrategies.SnakeCaseStrategy {

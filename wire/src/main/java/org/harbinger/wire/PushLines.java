@@ -14,6 +14,9 @@ public final class PushLines {
     /** In a reply, the servers' Unix time in whole seconds. A proxy may put its own time in {@code Date}. */
     public static final String TIME_HEADER = "harbinger-time";
 
+    /** Where a source states its {@link org.harbinger.api.Coverage}. */
+    public static final String COVERAGE_PATH = PATH + "/coverage";
+
     private static final List<String> FIELDS =
             List.of("id", "value", "state", "out_of_service", "unknown", "taken_at", "as_of");
 

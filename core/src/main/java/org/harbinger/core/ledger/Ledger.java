@@ -11,6 +11,9 @@ import org.harbinger.api.Sensor;
  * is 3,640 s: an hour, and 40 s for clock drift and the radio. For n = 30 the bucket holds 3 reads and gains one
  * every 130 s.
  *
+ * <p>A daily limit of d only makes the interval longer, where it must be, so that d + 1 contacts span 24 such hours. One moment keeps
+ * both limits. The price is that a day's reads cannot be saved up. See journal/devices-that-sleep.md.
+ *
  * <p>Times are milliseconds on any clock that never runs faster than the true one.
  */
 public final class Ledger {
@@ -41,7 +44,12 @@ public final class Ledger {
 
     /** When the bucket is full again, once a charge that may have been transmitted closes now. */
     public static long afterContact(long fullAtMillis, long nowMillis, int readsPerHour) {
-        return Math.max(fullAtMillis, nowMillis) + intervalMillis(readsPerHour);
+        return afterContact(fullAtMillis, nowMillis, readsPerHour, 0);
+    }
+
+    /** The same under a daily limit, if that is not 0. */
+    public static long afterContact(long fullAtMillis, long nowMillis, int readsPerHour, int readsPerDay) {
+        return Math.max(fullAtMillis, nowMillis) + intervalMillis(readsPerHour, readsPerDay);
     }
 
     /** The moment that keeps the next charge out of every hour that has begun. No past contact needs a greater debt. */
@@ -54,10 +62,25 @@ public final class Ledger {
         return EARLY_MILLIS + 2 * intervalMillis(readsPerHour);
     }
 
+    /** The same under a daily limit, if that is not 0. */
+    public static long spentMillis(int readsPerHour, int readsPerDay) {
+        return EARLY_MILLIS + intervalMillis(readsPerHour) + intervalMillis(readsPerHour, readsPerDay);
+    }
+
     /** The reads in the bucket, fractions included. A read needs 1. */
     public static double available(long fullAtMillis, long nowMillis, int readsPerHour) {
+        return available(fullAtMillis, nowMillis, readsPerHour, 0);
+    }
+
+    /** The same under a daily limit, if that is not 0. */
+    public static double available(long fullAtMillis, long nowMillis, int readsPerHour, int readsPerDay) {
         long debtMillis = Math.max(0, fullAtMillis - nowMillis);
-        return Math.max(0, 1 + (double) (EARLY_MILLIS - debtMillis) / intervalMillis(readsPerHour));
+        return Math.max(0, 1 + (double) (EARLY_MILLIS - debtMillis) / intervalMillis(readsPerHour, readsPerDay));
+    }
+
+    private static long intervalMillis(int readsPerHour, int readsPerDay) {
+        long dailyMillis = readsPerDay == 0 ? 0 : Math.ceilDiv(24 * WINDOW_MILLIS + EARLY_MILLIS, readsPerDay);
+        return Math.max(intervalMillis(readsPerHour), dailyMillis);
     }
 
     /** A sensor with no budget is never charged, but it may still owe for the time when it had one. */

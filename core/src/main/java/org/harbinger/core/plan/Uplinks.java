@@ -1,11 +1,13 @@
 package org.harbinger.core.plan;
 
+import org.harbinger.core.search.SilenceOdds;
 import org.harbinger.core.table.UplinkSchedules;
 import org.jspecify.annotations.Nullable;
 
-/** What a sensor's next scheduled push leaves of the reasons to read it. Any thread. */
-record Uplinks(@Nullable UplinkSchedules schedules) {
-    static final Uplinks NONE = new Uplinks(null);
+/** What a sensor's next scheduled push or heartbeat leaves of the reasons to read it. Any thread. */
+record Uplinks(
+        @Nullable UplinkSchedules schedules, @Nullable SilenceOdds silence) {
+    static final Uplinks NONE = new Uplinks(null, null);
 
     /** A push that has not come this long after it was due is taken for lost. */
     private static final long GRACE_MILLIS = 5_000;
@@ -15,7 +17,8 @@ record Uplinks(@Nullable UplinkSchedules schedules) {
      * reads gains at an age of twice that time, since a cycle's mean risk is half of its last.
      */
     long exposureMillis(int slot, long ageMillis, long nowMillis) {
-        long nextMillis = nextMillis(slot, nowMillis - GRACE_MILLIS);
+        long heartbeatMillis = heartbeatMillis(slot);
+        long nextMillis = heartbeatMillis > nowMillis ? heartbeatMillis : nextMillis(slot, nowMillis - GRACE_MILLIS);
         return nextMillis == UplinkSchedules.NONE
                 ? ageMillis
                 : Math.min(ageMillis, 2 * (nextMillis + GRACE_MILLIS - nowMillis));
@@ -28,6 +31,11 @@ record Uplinks(@Nullable UplinkSchedules schedules) {
      * @param limitMillis the age at which it expires
      */
     long renewalMillis(int slot, long evidenceAtMillis, long dueMillis, long limitMillis) {
+        long heartbeatMillis = heartbeatMillis(slot);
+        if (evidenceAtMillis != Long.MIN_VALUE && heartbeatMillis > evidenceAtMillis) {
+            // The forecast alone bridges the loss of a frequent heartbeat.
+            return Math.max(heartbeatMillis - evidenceAtMillis, dueMillis / 4);
+        }
         long nextMillis = evidenceAtMillis == Long.MIN_VALUE
                 ? UplinkSchedules.NONE
                 : nextMillis(slot, evidenceAtMillis + dueMillis - GRACE_MILLIS);
@@ -40,6 +48,15 @@ record Uplinks(@Nullable UplinkSchedules schedules) {
     double perPoll(int slot, double pollSeconds, long nowMillis) {
         long periodMillis = schedules == null ? 0 : schedules.periodMillis(slot, nowMillis);
         return periodMillis == 0 ? 0 : Math.min(1, 1000 * pollSeconds / (double) periodMillis);
+    }
+
+    /** Whether the sensor pushes every change. A read of it then shows only lost messages, and teaches nothing of its neighbours. */
+    boolean announces(int slot, long nowMillis) {
+        return silence != null && silence.announces(slot, nowMillis);
+    }
+
+    private long heartbeatMillis(int slot) {
+        return silence == null ? SilenceOdds.NEVER : silence.renewalMillis(slot);
     }
 
     private long nextMillis(int slot, long fromMillis) {

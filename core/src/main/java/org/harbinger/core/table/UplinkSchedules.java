@@ -49,9 +49,11 @@ public final class UplinkSchedules {
     private final NarrowColumn trusts;
     private final NarrowColumn asOfs;
     private final NarrowColumn secondsTaken;
+    private final NarrowColumn losses;
 
     public UplinkSchedules(int expectedSlots) {
         this(
+                new NarrowColumn(expectedSlots),
                 new NarrowColumn(expectedSlots),
                 new NarrowColumn(expectedSlots),
                 new NarrowColumn(expectedSlots),
@@ -64,7 +66,9 @@ public final class UplinkSchedules {
             NarrowColumn periods,
             NarrowColumn trusts,
             NarrowColumn asOfs,
-            NarrowColumn secondsTaken) {
+            NarrowColumn secondsTaken,
+            NarrowColumn losses) {
+        this.losses = losses;
         this.lasts = lasts;
         this.periods = periods;
         this.trusts = trusts;
@@ -89,6 +93,15 @@ public final class UplinkSchedules {
     public Schedule get(int slot) {
         return new Schedule(
                 lasts.get(slot), periods.get(slot), (int) trusts.get(slot), asOfs.get(slot), isSecondTaken(slot));
+    }
+
+    /** It must be set apart from the schedule. */
+    public LostMessages lostMessages(int slot) {
+        return LostMessages.of((int) losses.get(slot));
+    }
+
+    public void setLostMessages(int slot, LostMessages lost) {
+        losses.set(slot, Integer.toUnsignedLong(lost.packed()));
     }
 
     public long lastMillis(int slot) {
@@ -183,6 +196,7 @@ public final class UplinkSchedules {
 
     /** A copy that later writes to this do not change. */
     public UplinkSchedules copy() {
-        return new UplinkSchedules(lasts.copy(), periods.copy(), trusts.copy(), asOfs.copy(), secondsTaken.copy());
+        return new UplinkSchedules(
+                lasts.copy(), periods.copy(), trusts.copy(), asOfs.copy(), secondsTaken.copy(), losses.copy());
     }
 }

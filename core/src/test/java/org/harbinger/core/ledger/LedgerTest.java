@@ -47,4 +47,33 @@ class LedgerTest {
         }
         assertThat(Ledger.waitMillis(fullAt, 0)).isEqualTo(130_000);
     }
+
+    @Property(seed = "2", tries = 200)
+    void noDayHoldsMoreThanADailyLimitAndNoHourMoreThanTheBudgetBesideIt(@ForAll long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        int budget = random.nextBoolean() ? 30 : random.nextInt(1, 30);
+        int daily = random.nextInt(1, random.nextBoolean() ? 30 : 721);
+        List<Long> contacts = new ArrayList<>();
+        long fullAt = 0;
+        long now = 0;
+        while (contacts.size() < 1_500) {
+            now += Ledger.waitMillis(fullAt, now) + (random.nextInt(400) == 0 ? random.nextInt(100_000_000) : 0);
+            long closed = now + (random.nextInt(100) == 0 ? random.nextInt(600_000) : 0);
+            contacts.add(random.nextBoolean() ? now : closed);
+            fullAt = Ledger.afterContact(fullAt, closed, budget, daily);
+            if (random.nextInt(25) == 0) {
+                if (Ledger.allows(fullAt, closed)) {
+                    contacts.add(closed + 2_000);
+                }
+                fullAt = closed + Ledger.spentMillis(budget, daily);
+            }
+            now = closed;
+        }
+        for (int i = 0; i < contacts.size(); i++) {
+            assertThat(i < budget || contacts.get(i) - contacts.get(i - budget) >= 3_640_000)
+                    .isTrue();
+            assertThat(i < daily || contacts.get(i) - contacts.get(i - daily) >= 24 * 3_640_000L)
+                    .isTrue();
+        }
+    }
 }

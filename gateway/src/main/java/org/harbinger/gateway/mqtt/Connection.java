@@ -12,6 +12,7 @@ import io.netty.handler.timeout.IdleStateEvent;
 import java.io.IOException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import org.harbinger.api.Coverage;
 import org.harbinger.gateway.mqtt.PacketDecoder.Packet;
 import org.harbinger.runtime.Clock;
 
@@ -29,6 +30,8 @@ final class Connection extends SimpleChannelInboundHandler<Packet> {
     private final Pings pings;
     private boolean accepted;
     private boolean ended;
+    /** 0 until the broker has granted every subscription. */
+    private long subscribedMillis;
 
     Connection(Subscription subscription, Broker broker, Subscription.Receiver receiver, Clock clock) {
         this.subscription = subscription;
@@ -52,15 +55,22 @@ final class Connection extends SimpleChannelInboundHandler<Packet> {
         ByteBuf body = packet.body();
         switch (packet.header() >> 4) {
             case Packets.CONNACK -> greeted(channel, (body.readByte() & 1) != 0, body.readUnsignedByte());
-            case Packets.SUBACK ->
+            case Packets.SUBACK -> {
                 subscription.answered(channel, body.readUnsignedShort(), body.getUnsignedByte(body.writerIndex() - 1));
+                subscribedMillis = subscription.isGranted() ? pings.earliestMillis() : 0;
+            }
             case Packets.PUBLISH -> {
                 receiver.take(messageIn(packet, channel));
                 channel.config().setAutoRead(receiver.hasRoom());
             }
             case Packets.PUBREL ->
                 channel.writeAndFlush(Packets.acknowledgement(Packets.PUBCOMP, body.readUnsignedShort()));
-            case Packets.PINGRESP -> pings.answered();
+            case Packets.PINGRESP -> {
+                pings.answered();
+                if (0 < subscribedMillis && subscribedMillis <= pings.earliestMillis()) {
+                    receiver.heard(new Coverage(subscribedMillis, pings.earliestMillis()));
+                }
+            }
             case Packets.DISCONNECT ->
                 throw new IOException("reason code " + (body.isReadable() ? body.readUnsignedByte() : 0));
             default -> throw new IOException("it does not speak MQTT");

@@ -5,6 +5,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Consumer;
+import org.harbinger.api.Coverage;
 import org.harbinger.gateway.mqtt.MessageReader.Sample;
 import org.harbinger.gateway.mqtt.Subscription.Delivery;
 import org.harbinger.gateway.push.PushQueue;
@@ -38,11 +40,17 @@ public final class MqttBridge implements AutoCloseable {
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
     private final Thread saver;
 
+    /** A bridge that states no coverage. */
     public MqttBridge(MessageReader reader, Uploader uploader, Clock clock) {
+        this(reader, uploader, _ -> {}, clock);
+    }
+
+    /** About once a second, {@code coverages} is told for what time every message has been saved. It must not block. */
+    public MqttBridge(MessageReader reader, Uploader uploader, Consumer<Coverage> coverages, Clock clock) {
         this.reader = reader;
         this.uploader = uploader;
         this.clock = clock;
-        this.queue = new PushQueue(uploader);
+        this.queue = new PushQueue(uploader, coverages);
         this.arrivals = new ArrivalTimes(clock);
         // A broker sends its backlog before it confirms a subscription, so saving cannot wait for that.
         this.saver = Thread.ofPlatform().daemon().name("pushes").start(this::save);
@@ -54,12 +62,13 @@ public final class MqttBridge implements AutoCloseable {
      * @throws IOException if the broker turns it away
      */
     public void connect(Broker broker, String clientId, Undated undated) throws IOException, InterruptedException {
-        subscribe(new Subscription(broker, clientId, Delivery.DURABLE, reader.filters(), new Dated(), clock));
+        Hearing hearing = new Hearing(undated == Undated.NONE ? 1 : 2);
+        subscribe(new Subscription(broker, clientId, Delivery.DURABLE, reader.filters(), new Dated(hearing), clock));
         if (undated != Undated.NONE) {
             boolean keepsFlags = undated == Undated.UNLESS_RETAINED;
             Delivery live = keepsFlags ? Delivery.LIVE_WITH_RETAIN_FLAGS : Delivery.LIVE;
-            subscribe(
-                    new Subscription(broker, clientId + "-live", live, reader.filters(), new Live(keepsFlags), clock));
+            subscribe(new Subscription(
+                    broker, clientId + "-live", live, reader.filters(), new Live(hearing, keepsFlags), clock));
         }
     }
 
@@ -94,17 +103,32 @@ public final class MqttBridge implements AutoCloseable {
     }
 
     private final class Dated implements Subscription.Receiver {
+        private final Hearing hearing;
         private boolean isSessionKept;
+
+        Dated(Hearing hearing) {
+            this.hearing = hearing;
+        }
 
         @Override
         public void take(Message message) {
             // A session keeps what is published at QoS 1 or 2, so the retained copy of such a message is no news.
-            takeDated(message, isSessionKept && message.retained() && message.acknowledge() != null);
+            takeDated(message, hearing, isSessionKept && message.retained() && message.acknowledge() != null);
         }
 
         @Override
         public void began(long millis) {
             isSessionKept = false;
+        }
+
+        @Override
+        public void heard(Coverage coverage) {
+            hearing.heard(this, coverage).ifPresent(queue::cover);
+        }
+
+        @Override
+        public void ended() {
+            hearing.ended(this);
         }
 
         @Override
@@ -120,9 +144,11 @@ public final class MqttBridge implements AutoCloseable {
     }
 
     private final class Live implements Subscription.Receiver {
+        private final Hearing hearing;
         private final boolean keepsRetainFlags;
 
-        Live(boolean keepsRetainFlags) {
+        Live(Hearing hearing, boolean keepsRetainFlags) {
+            this.hearing = hearing;
             this.keepsRetainFlags = keepsRetainFlags;
         }
 
@@ -142,15 +168,25 @@ public final class MqttBridge implements AutoCloseable {
         @Override
         public void ended() {
             missed.liveEnded();
+            hearing.ended(this);
+        }
+
+        @Override
+        public void heard(Coverage coverage) {
+            hearing.heard(this, coverage).ifPresent(queue::cover);
         }
     }
 
-    private void takeDated(Message message, boolean isKnownCopy) {
+    private void takeDated(Message message, Hearing hearing, boolean isKnownCopy) {
         String origin = message.origin();
         List<Uploader.Entry> entries = new ArrayList<>(1);
         for (Sample sample : reader.read(message, problem -> uploader.refuse(origin, problem))) {
             if (sample.sentMillis().isPresent()) {
                 entries.add(entryOf(sample, sample.sentMillis().getAsLong(), origin));
+                if (!message.retained() && entries.size() == 1) {
+                    hearing.noteDelay(
+                            message.earliestMillis() - sample.sentMillis().getAsLong());
+                }
             } else if (!isKnownCopy) {
                 missed.doubtMillis(sample.sensor(), clock.wallMillis())
                         .ifPresent(millis -> entries.add(

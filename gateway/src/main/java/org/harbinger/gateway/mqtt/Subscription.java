@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.harbinger.api.Coverage;
 import org.harbinger.runtime.Clock;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -66,6 +67,9 @@ final class Subscription implements AutoCloseable {
 
         /** The broker has accepted a connection. None of its messages has an earlier {@link Message#earliestMillis} than this. */
         default void began(long millis) {}
+
+        /** The broker has answered a ping, and has had every subscription all this time. */
+        default void heard(Coverage coverage) {}
 
         /** There is no connection. */
         default void ended() {}
@@ -191,6 +195,10 @@ final class Subscription implements AutoCloseable {
         }
     }
 
+    boolean isGranted() {
+        return granted.cardinality() == filters.size();
+    }
+
     private void subscribe(Channel channel, int index) {
         channel.writeAndFlush(
                 Packets.subscribe(broker.version5(), index + 1, filters.get(index), durable ? 1 : 0, keepsRetainFlags));
@@ -207,7 +215,7 @@ final class Subscription implements AutoCloseable {
                         filter);
             }
             granted.set(index);
-            if (granted.cardinality() == filters.size()) {
+            if (isGranted()) {
                 subscribed.complete(null);
             }
             return;

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.harbinger.api.Coverage;
 import org.harbinger.api.PushedReading;
 import org.harbinger.api.Refusal;
 import org.harbinger.gateway.SetClock;
@@ -43,6 +44,36 @@ class PushQueueTest {
                         "Message 2 was refused for sensor s2: no sensor has this id",
                         "confirmed 1",
                         "confirmed 2");
+    }
+
+    @Test
+    void aCoverageIsStatedOnlyOnceAllBeforeItIsSavedAndNeverAcrossReadingsThatWereDropped()
+            throws InterruptedException {
+        List<Coverage> stated = new ArrayList<>();
+        Uploader.Destination cluster =
+                readings -> CompletableFuture.completedFuture(new BulkReport(readings.size(), 0, 0, List.of()));
+        PushQueue queue = new PushQueue(new Uploader(cluster, clock, _ -> {}), stated::add);
+        for (int n = 0; n <= Uploader.BATCH_READINGS; n++) {
+            queue.add(entry(n));
+        }
+        queue.cover(new Coverage(1, 1_000));
+        queue.cover(new Coverage(1, 2_000));
+
+        queue.saveNext();
+        assertThat(stated).isEmpty();
+        queue.saveNext();
+        assertThat(stated).containsExactly(new Coverage(1, 1_000));
+
+        queue.cover(new Coverage(1, 3_000));
+        for (int n = 0; n <= PushQueue.MOST_UNCONFIRMED; n++) {
+            queue.add(entry(n));
+        }
+        queue.cover(new Coverage(1, 4_000));
+        queue.cover(new Coverage(1, 60_000));
+        for (int n = 0; n < PushQueue.MOST_UNCONFIRMED; n += Uploader.BATCH_READINGS) {
+            queue.saveNext();
+        }
+        assertThat(stated).hasSize(2).last().isEqualTo(new Coverage(9_000, 60_000));
     }
 
     @Test

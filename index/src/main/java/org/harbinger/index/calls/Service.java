@@ -29,6 +29,8 @@ public enum Service {
     DEMAND(18),
     /** A shard's leader tells the shards around it that its sensors have moved together. */
     SHIFT_ALERT(51),
+    /** A server tells the others what sources have said of their coverage. */
+    SOURCE_NEWS(90),
     CONTACT_AUDIT(19),
     /** A server asks whether another that has been quiet is still there. The reply is empty unless that one is warming up. */
     PING(40),

@@ -4,15 +4,19 @@ import static org.harbinger.index.directory.DefaultedField.ALL;
 import static org.harbinger.index.directory.DefaultedField.ATTRIBUTES;
 import static org.harbinger.index.directory.DefaultedField.CAPACITY;
 import static org.harbinger.index.directory.DefaultedField.DEVICE;
+import static org.harbinger.index.directory.DefaultedField.HEARTBEAT_S;
 import static org.harbinger.index.directory.DefaultedField.NAME;
 import static org.harbinger.index.directory.DefaultedField.OUT_OF_SERVICE;
 import static org.harbinger.index.directory.DefaultedField.PAUSED;
+import static org.harbinger.index.directory.DefaultedField.REACH;
+import static org.harbinger.index.directory.DefaultedField.READS_PER_DAY;
 import static org.harbinger.index.directory.DefaultedField.READS_PER_HOUR;
 import static org.harbinger.index.directory.DefaultedField.REPORTS;
 
 import java.util.Map;
 import java.util.function.Function;
 import org.harbinger.api.Attributes;
+import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Reading;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
@@ -36,11 +40,12 @@ record Assumptions(Versions versions, ServerClock clock) {
     /** The row as it is to be saved with a write that may register its id, and that gives these {@link DefaultedField}s. */
     Found registering(Found found, int givenFields) {
         boolean isNew = !found.row().hasHome() && !found.row().hasTombstone();
+        int known = versions.has(ClusterVersion.RELEASE_0_5) ? ALL : DefaultedField.BEFORE_VERSION_10;
         return isNew
                 ? with(
                         found,
                         Assumed.newBuilder()
-                                .setDefaultedFields(ALL & ~givenFields)
+                                .setDefaultedFields(known & ~givenFields)
                                 .setRegisteredAtMs(clock.wallMillis()))
                 : giving(found, givenFields);
     }
@@ -99,7 +104,10 @@ record Assumptions(Versions versions, ServerClock clock) {
                 choice.of(OUT_OF_SERVICE, Sensor::outOfService),
                 device.isEmpty() && choice.of(REPORTS, Sensor::reports),
                 choice.attributes(),
-                device);
+                device,
+                present.gateway().isEmpty() ? 0 : choice.of(HEARTBEAT_S, Sensor::heartbeatSeconds),
+                choice.of(REACH, Sensor::reach),
+                choice.of(READS_PER_DAY, Sensor::readsPerDay));
     }
 
     private record Choice(int defaultedFields, Sensor present, Sensor saved) {

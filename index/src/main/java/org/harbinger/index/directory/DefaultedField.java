@@ -9,7 +9,7 @@ import org.harbinger.api.SensorDraft;
 import org.harbinger.api.SensorWrite;
 import org.jspecify.annotations.Nullable;
 
-/** The fields that a write may leave out. The directory stores sets of them in one byte, so their order is fixed. */
+/** The fields that a write may leave out. The directory stores sets of them as bits, so their order is fixed. */
 enum DefaultedField {
     NAME,
     CAPACITY,
@@ -18,9 +18,16 @@ enum DefaultedField {
     OUT_OF_SERVICE,
     REPORTS,
     ATTRIBUTES,
-    DEVICE;
+    DEVICE,
+    HEARTBEAT_S,
+    REACH,
+    READS_PER_DAY;
 
     static final int ALL = setOf(_ -> true);
+    static final int BITS = Integer.bitCount(ALL);
+
+    /** Release 0.4.0 has room for no others. */
+    static final int BEFORE_VERSION_10 = setOf(field -> field.compareTo(DEVICE) <= 0);
 
     int bit() {
         return 1 << ordinal();
@@ -54,6 +61,9 @@ enum DefaultedField {
             case REPORTS -> draft.reports();
             case ATTRIBUTES -> changes != null && changes.containsValue("") ? changes : draft.attributes();
             case DEVICE -> draft.device();
+            case HEARTBEAT_S -> draft.heartbeatSeconds();
+            case REACH -> draft.reach();
+            case READS_PER_DAY -> draft.readsPerDay();
         };
     }
 }

@@ -97,8 +97,8 @@ final class DirectoryTable {
             }
             if (assumed.get(number) != 0) {
                 row.getAssumedBuilder()
-                        .setRegisteredAtMs(assumed.get(number) >> Byte.SIZE)
-                        .setDefaultedFields((int) assumed.get(number) & 0xFF);
+                        .setRegisteredAtMs(assumed.get(number) >> DefaultedField.BITS)
+                        .setDefaultedFields((int) assumed.get(number) & DefaultedField.ALL);
             }
             Intent intent = intents.get(number);
             if (intent != null) {
@@ -213,7 +213,7 @@ final class DirectoryTable {
         marks.set(number, Integer.toUnsignedLong(stamp.getMark()));
         assumed.set(
                 number,
-                row.getAssumed().getRegisteredAtMs() << Byte.SIZE
+                row.getAssumed().getRegisteredAtMs() << DefaultedField.BITS
                         | row.getAssumed().getDefaultedFields());
         asideBytes -= asideBytes(number);
         if (row.hasIntent()) {

@@ -53,17 +53,20 @@ final class Estimates {
                 : ForecastTime.now(ask.getAtMs());
         Estimate estimate = shard.forecaster().estimate(slot, time);
         SensorTable table = shard.table();
-        boolean old = ageMillis > (ask.hasMetadataVersion() ? ask.getMaxAgeS() * 1000L : evidence.maxAgeMillis());
+        boolean old = !evidence.silenceCounts(slot, ask.getAtMs())
+                && ageMillis > (ask.hasMetadataVersion() ? ask.getMaxAgeS() * 1000L : evidence.maxAgeMillis());
         EstimateReply.Builder reply = EstimateReply.newBuilder();
         float probability = shard.search().probability(slot, range, time);
         if (estimate != null
                 && !table.has(slot, SensorTable.OUTDATED)
                 && !Float.isNaN(probability)
                 && estimate.evidenceMillis() <= ask.getAtMs() + EvidenceAge.SKEW_MILLIS) {
+            ValueEstimate values = shard.silence()
+                    .givenSilence(slot, time, new ValueEstimate(estimate.expected(), estimate.low(), estimate.high()));
             reply.setAgeMs(Math.max(0, ask.getAtMs() - estimate.evidenceMillis()))
-                    .setExpected(estimate.expected())
-                    .setLow(estimate.low())
-                    .setHigh(estimate.high())
+                    .setExpected(values.expected())
+                    .setLow(values.low())
+                    .setHigh(values.high())
                     .setProbability(probability);
         }
         if (table.has(slot, SensorTable.MARKED_OUT) || (table.has(slot, SensorTable.ANSWERED_OUT) && !old)) {
@@ -76,6 +79,10 @@ final class Estimates {
             reply.setDoubt(Doubt.STUCK.ordinal());
         } else if (old) {
             reply.setDoubt(Doubt.OLD_EVIDENCE.ordinal());
+        }
+        if (table.heartbeatSeconds(slot) > 0) {
+            reply.setSilence(shard.silence().silence(slot, ask.getAtMs()).ordinal())
+                    .setMessageLoss(shard.silence().loss(slot));
         }
         return reply.build();
     }
@@ -93,7 +100,9 @@ final class Estimates {
                 known ? reply.getAgeMs() / 1000 : null,
                 known && withProbability ? shown(reply.getProbability()) : null,
                 reply.hasDoubt() ? Doubt.values()[reply.getDoubt()] : null,
-                ask.hasForecastForMs() ? Instant.ofEpochMilli(ask.getForecastForMs()) : null);
+                ask.hasForecastForMs() ? Instant.ofEpochMilli(ask.getForecastForMs()) : null,
+                reply.hasSilence() ? SensorEstimate.Silence.values()[reply.getSilence()] : null,
+                reply.hasSilence() ? Double.valueOf(Math.round(reply.getMessageLoss() * 1e3) / 1e3) : null);
     }
 
     private static @Nullable Double finite(double value) {

@@ -2,6 +2,7 @@ package org.harbinger.index.directory;
 
 import com.google.protobuf.UnsafeByteOperations;
 import org.harbinger.api.Attributes;
+import org.harbinger.api.Reach;
 import org.harbinger.api.Reading;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.geo.Cells;
@@ -43,6 +44,9 @@ final class Registrations {
                         .setOutOfService(sensor.outOfService())
                         .setReports(sensor.reports())
                         .setDevice(sensor.device())
+                        .setHeartbeatS(sensor.heartbeatSeconds())
+                        .setOnWake(sensor.reach() == Reach.ON_WAKE)
+                        .setReadsPerDay(sensor.readsPerDay())
                         .setAttributes(UnsafeByteOperations.unsafeWrap(
                                 Attributes.of(sensor.attributes()).packed())))
                 .build();
@@ -83,7 +87,10 @@ final class Registrations {
                         held.getOutOfService(),
                         held.getReports(),
                         Attributes.ofPacked(held.getAttributes().toByteArray()),
-                        held.getDevice()),
+                        held.getDevice(),
+                        held.getHeartbeatS(),
+                        held.getOnWake() ? Reach.ON_WAKE : Reach.ALWAYS,
+                        held.getReadsPerDay()),
                 held.getVersion(),
                 state.hasReading() ? new Reading(last.getValue(), last.getSeq(), last.getTakenAtMs()) : null,
                 detail.getReadsAvailable(),

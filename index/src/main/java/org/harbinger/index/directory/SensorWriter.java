@@ -23,6 +23,7 @@ import org.harbinger.api.SameGateway;
 import org.harbinger.api.Sensor;
 import org.harbinger.api.SensorDraft;
 import org.harbinger.api.SensorWrite;
+import org.harbinger.cluster.Versions;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Precondition;
 import org.harbinger.index.calls.RetryDeadline;
@@ -46,6 +47,7 @@ import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.metadata.wire.WriteStamp;
 import org.harbinger.index.shard.old.ArmLiabilities;
 import org.harbinger.index.shard.wire.Carried;
+import org.harbinger.index.shard.wire.Registration;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -133,6 +135,22 @@ final class SensorWriter {
             boolean gone =
                     topology.gateway(gateway) == null || topology.cluster().containsClosedGateways(gateway);
             return gone && !gateway.isEmpty() ? refused(beingDeleted("gateway", gateway)) : this;
+        }
+
+        /** This plan, or a refusal if it has a field that servers of 0.4.0 would drop. */
+        Plan under(Versions versions) {
+            Registration sensor = intent == null ? Registration.getDefaultInstance() : intent.getSensor();
+            String field = sensor.getHeartbeatS() > 0
+                    ? "heartbeat_s"
+                    : sensor.getOnWake() ? "reach" : sensor.getReadsPerDay() > 0 ? "reads_per_day" : null;
+            return field == null || versions.has(ClusterVersion.RELEASE_0_5)
+                    ? this
+                    : refused(
+                            new Refusal(
+                                    Refusal.Code.CONFLICT,
+                                    field,
+                                    field
+                                            + " cannot be used until the upgrade is finalized; run `harbinger upgrade finalize`"));
         }
 
         /** This plan, which must have an intent, with a note that the sensor is not to be read for an hour. */
@@ -404,10 +422,12 @@ final class SensorWriter {
     }
 
     /** The same plans, but a refusal for each that the metadata rules out. */
-    private static List<Plan> allowed(List<Plan> plans, List<Found> found, Topology topology) {
+    private List<Plan> allowed(List<Plan> plans, List<Found> found, Topology topology) {
         return IntStream.range(0, plans.size())
-                .mapToObj(i ->
-                        plans.get(i).in(topology).unlessMissing(found.get(i).row(), topology))
+                .mapToObj(i -> plans.get(i)
+                        .under(assumptions.versions())
+                        .in(topology)
+                        .unlessMissing(found.get(i).row(), topology))
                 .toList();
     }
 

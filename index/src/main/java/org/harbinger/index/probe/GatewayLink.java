@@ -212,6 +212,11 @@ final class GatewayLink {
         send(Request.newBuilder(), nowMillis);
     }
 
+    /** Asks for the wake-ups of the gateway's sensors. */
+    void listen(int forMillis, long nowMillis) {
+        send(Request.newBuilder().setListenMs(forMillis), nowMillis);
+    }
+
     /** Those who share a busy gateway need its count at once. From a quiet one, that can come with the outcome. */
     void send(List<Probe> probes, long nowMillis) {
         boolean quiet = probes.size() <= QUIET_PROBES && meter.load(nowMillis) < QUIET_LOAD;
@@ -263,6 +268,7 @@ final class GatewayLink {
         meter.report(report.getOffered(), nowMillis);
         status = report.toBuilder()
                 .clearOutcomes()
+                .clearWakeUps()
                 .setNonce(Math.max(report.getNonce(), status.getNonce()))
                 .build();
         heardMillis = nowMillis;

@@ -27,6 +27,8 @@ final class SensorReads implements Reads {
     private final Supplier<Topology> topology;
     private String askingApp = "";
     private boolean verifying;
+    /** The one sleeping sensor that may be read just now. */
+    private int woken = SensorTable.NO_SLOT;
 
     SensorReads(ShardState state, ContactPipeline pipeline, ServerClock clock, Supplier<Topology> topology) {
         this.state = state;
@@ -62,10 +64,20 @@ final class SensorReads implements Reads {
         return refusal;
     }
 
+    /** Lets the planner read a sleeping sensor that has just woken. */
+    void offerWoken(int slot) {
+        woken = slot;
+        state.contents().planner().onWake(slot, clock.wallMillis(), this);
+        woken = SensorTable.NO_SLOT;
+    }
+
     @Override
     public @Nullable Reason refusal(int slot) {
         if (!state.owns(slot) || pipeline.isFull()) {
             return Reason.SHARD_UNAVAILABLE;
+        }
+        if (slot != woken && table.has(slot, SensorTable.ON_WAKE)) {
+            return Reason.ASLEEP;
         }
         Reason gateways = linkOf(slot).refusal(pipeline.nowMillis(), verifying);
         if (gateways == Reason.NO_REPLY) {
@@ -101,7 +113,8 @@ final class SensorReads implements Reads {
 
     @Override
     public double available(int slot) {
-        return Ledger.available(table.fullAtMillis(slot), pipeline.tickMillis(), table.readsPerHour(slot));
+        return Ledger.available(
+                table.fullAtMillis(slot), pipeline.tickMillis(), table.readsPerHour(slot), table.readsPerDay(slot));
     }
 
     @Override

@@ -26,6 +26,9 @@ final class Settlement {
     /** How long our own probe may take to be answered. */
     private static final long OUTCOME_TIMEOUT_MILLIS = 10_000;
 
+    /** Such a sensor counts as silent, or it would be asked for without end. */
+    private static final String UNDECLARED_SLEEPER = "the device sleeps, so register its sensor with reach on-wake";
+
     /** An open charge being watched since a moment and a request. {@code sent} if its probe is this leader's. */
     private record Watched(long seq, long sinceMillis, long nonce, boolean sent) {}
 
@@ -79,7 +82,10 @@ final class Settlement {
                     && charge.getBootId() == report.getBootId()
                     && outcome.getSeq() == table.lastSeq(table.slotOf(id))
                     && reported.add(id)) {
-                closes.accept(closeOf(outcome));
+                closes.accept(
+                        outcome.getResult() == Result.RESULT_ASLEEP && !table.has(table.slotOf(id), SensorTable.ON_WAKE)
+                                ? closeOf(outcome).setUnknownSensor(true).setProblem(UNDECLARED_SLEEPER)
+                                : closeOf(outcome));
             }
         }
     }
@@ -126,8 +132,7 @@ final class Settlement {
                 .setEnding(endingOf(outcome.getResult()))
                 .setValue(outcome.getValue())
                 .setIsBoolean(outcome.getIsBoolean())
-                .setUnknownSensor(outcome.getResult() == Result.RESULT_UNKNOWN_SENSOR
-                        || outcome.getResult() == Result.RESULT_ASLEEP)
+                .setUnknownSensor(outcome.getResult() == Result.RESULT_UNKNOWN_SENSOR)
                 .setProblem(ProblemText.clean(outcome.getProblem()))
                 .setPaysForOldArm(true)
                 .setRules(Readings.RULES);

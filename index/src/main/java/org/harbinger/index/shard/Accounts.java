@@ -151,7 +151,11 @@ public final class Accounts {
         if (mayHaveBeenSent) {
             table.setFullAtMillis(
                     slot,
-                    Ledger.afterContact(table.fullAtMillis(slot), state.time.getTickMs(), state.readsPerHour(slot)));
+                    Ledger.afterContact(
+                            table.fullAtMillis(slot),
+                            state.time.getTickMs(),
+                            state.readsPerHour(slot),
+                            table.readsPerDay(slot)));
         }
         OldRules.settleArm(state, slot, close, charge);
         // A sensor that its gateway does not know counts as silent, so that it is asked for less and less often.

@@ -6,6 +6,7 @@ import org.harbinger.api.Kind;
 import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.core.plan.Planner;
 import org.harbinger.core.search.ShardSearch;
+import org.harbinger.core.search.SilenceOdds;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.shard.wire.Successor;
 
@@ -25,10 +26,12 @@ public record Contents(
         Forecaster forecaster,
         Planner planner,
         ShardSearch search,
+        SilenceOdds silence,
         Movers movers) {
     Contents withSuccessor(Successor successor) {
         List<Successor> all =
                 Stream.concat(successors.stream(), Stream.of(successor)).toList();
-        return new Contents(kind, fromCell, toCell, all, oldestChange, table, forecaster, planner, search, movers);
+        return new Contents(
+                kind, fromCell, toCell, all, oldestChange, table, forecaster, planner, search, silence, movers);
     }
 }

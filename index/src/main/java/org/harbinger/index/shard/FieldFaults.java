@@ -35,7 +35,9 @@ public record FieldFaults(
             if (table.has(slot, SensorTable.NO_BUDGET | SensorTable.CUT_OFF)
                     && table.isLive(slot)
                     && !table.has(slot, SensorTable.MARKED_PAUSED | SensorTable.MARKED_OUT)) {
-                long lastMillis = Math.max(state.uplinks.lastMillis(slot), state.uplinks.asOfMillis(slot));
+                long lastMillis = state.contents.silence().silenceCounts(slot, nowMillis)
+                        ? nowMillis
+                        : Math.max(state.uplinks.lastMillis(slot), state.uplinks.asOfMillis(slot));
                 millis[table.gateway(slot)] = Math.max(millis[table.gateway(slot)], lastMillis);
             }
         }

@@ -42,7 +42,7 @@ public final class LostLedgers {
         return known.toBuilder()
                 .clearLedgerLost()
                 .clearMissingEpoch()
-                .setDebtMs(Math.max(known.getDebtMs(), Ledger.spentMillis(rate)));
+                .setDebtMs(Math.max(known.getDebtMs(), Ledger.spentMillis(rate, sensor.getReadsPerDay())));
     }
 
     static void distrust(ShardState state, Distrust command) {
@@ -99,8 +99,9 @@ public final class LostLedgers {
     /** The debt starts once the leader has seen {@code change}. */
     static void spend(ShardState state, int slot, long change) {
         long knownMillis = state.debtMillis(slot);
-        long assumedMillis =
-                state.hasArms() ? OldRules.loseLedger(state, slot) : Ledger.spentMillis(state.readsPerHour(slot));
+        long assumedMillis = state.hasArms()
+                ? OldRules.loseLedger(state, slot)
+                : Ledger.spentMillis(state.readsPerHour(slot), state.table.readsPerDay(slot));
         state.owe(slot, Math.max(knownMillis, assumedMillis), change);
         if (state.saferRules()) {
             restDevice(state, slot, change);
@@ -137,7 +138,7 @@ public final class LostLedgers {
     static void renumber(ShardState state, int slot, long seqFloor, boolean keepsReadings) {
         SensorTable table = state.table;
         state.openCharges.remove(table.id(slot));
-        table.setFlag(slot, SensorTable.CHARGED, false);
+        table.setFlag(slot, SensorTable.CHARGED | SensorTable.LISTENED, false);
         state.setChargeSeq(slot, Math.max(state.highestSeq(slot) + LOST_CHARGES, seqFloor));
         if (!state.saferRules() || !keepsReadings) {
             table.setOutOfServiceTime(slot, TimeInterval.UNKNOWN);

@@ -111,7 +111,7 @@ public final class Readings {
     public static void teach(ShardState state, int slot, Observation seen) {
         double value = seen.value();
         long takenMillis = seen.dateMillis();
-        if (OldRules.hasChosenSample(state, slot, takenMillis)) {
+        if (Heartbeats.read(state, slot, seen) || OldRules.hasChosenSample(state, slot, takenMillis)) {
             state.contents.forecaster().observe(slot, value, takenMillis);
         } else {
             state.contents.forecaster().learn(slot, value, takenMillis, seen.heardMillis());

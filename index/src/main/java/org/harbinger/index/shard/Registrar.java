@@ -5,6 +5,7 @@ import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.core.geo.Cells;
+import org.harbinger.core.ledger.Ledger;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.core.table.TimeInterval;
 import org.harbinger.index.shard.old.OldRules;
@@ -146,6 +147,8 @@ final class Registrar {
             note(row.getId(), row.getVersion(), Step.STEP_ARRIVED, point(row.getLat(), row.getLon()), null);
         }
         TimeInterval outOfService = table.outOfServiceTime(slot);
+        boolean listened = isStillListenedTo(slot, row);
+        int dailyLimit = table.readsPerDay(slot);
         // A place and attributes decide a search's scope, so listings under way must still find the old ones.
         if (table.lat(slot) == row.getLat()
                 && table.lon(slot) == row.getLon()
@@ -169,6 +172,10 @@ final class Registrar {
             moveWithin(slot, row, command);
         }
         ImpossibleValues.forgetOverCapacity(state, table.slotOf(row.getId()));
+        table.setFlag(table.slotOf(row.getId()), SensorTable.LISTENED, listened);
+        if (dailyLimit != 0 && dailyLimit != row.getReadsPerDay()) {
+            forgiveDailyDebt(table.slotOf(row.getId()));
+        }
         if (!row.getReports()) {
             table.setFlag(table.slotOf(row.getId()), SensorTable.UNARMABLE | SensorTable.OFFENDER, false);
             OldRules.forgetEndedArm(state, table.slotOf(row.getId()));
@@ -180,6 +187,23 @@ final class Registrar {
         settleLedger(row);
         forgetUntil(table.slotOf(row.getId()), row.getElsewhereUntilMs());
         return OK;
+    }
+
+    private boolean isStillListenedTo(int slot, Registration row) {
+        return table.has(slot, SensorTable.LISTENED)
+                && table.heartbeatSeconds(slot) == row.getHeartbeatS()
+                && table.gatewayId(slot).equals(row.getGateway())
+                && table.lat(slot) == row.getLat()
+                && table.lon(slot) == row.getLon();
+    }
+
+    /** A limit that has been raised or lifted must not hold a sensor back for the rest of the old one's interval, which may be a day. */
+    private void forgiveDailyDebt(int slot) {
+        long mostMillis = Math.max(
+                Ledger.afterQuietHour(0), Ledger.spentMillis(state.readsPerHour(slot), table.readsPerDay(slot)));
+        if (state.debtMillis(slot) > mostMillis) {
+            state.owe(slot, mostMillis, change);
+        }
     }
 
     /** Notes a move that this cluster did not see, and forgets a sample that it has taken from before it. */

@@ -53,6 +53,9 @@ public record SensorRows(
                 .setOutOfService(table.has(slot, SensorTable.MARKED_OUT))
                 .setReports(table.has(slot, SensorTable.REPORTS))
                 .setDevice(table.device(slot))
+                .setHeartbeatS(table.heartbeatSeconds(slot))
+                .setOnWake(table.has(slot, SensorTable.ON_WAKE))
+                .setReadsPerDay(table.readsPerDay(slot))
                 .setAttributes(
                         UnsafeByteOperations.unsafeWrap(table.attributes(slot).packed()));
         if (!table.isLive(slot)) {
@@ -97,7 +100,8 @@ public record SensorRows(
                     .setPeriodMs(schedule.periodMillis())
                     .setTrust(schedule.trust())
                     .setAsOfMs(schedule.asOfMillis())
-                    .setSecondTaken(schedule.secondTaken());
+                    .setSecondTaken(schedule.secondTaken())
+                    .setLostMessages(uplinks.lostMessages(slot).packed());
         }
         LastReport report = pushNumbers.lastReport(slot);
         if (report != null) {
@@ -176,6 +180,7 @@ public record SensorRows(
                 .setRemovedChange(table.isLive(slot) ? 0 : table.removedChange(slot))
                 .setFrozen(table.has(slot, SensorTable.FROZEN))
                 .setUnanchoredChange(waiting == null || !table.isLive(slot) ? 0 : waiting.change())
+                .setListened(table.isLive(slot) && table.has(slot, SensorTable.LISTENED))
                 .setSentTickMs(table.sentTickMillis(slot))
                 .build();
     }

@@ -42,6 +42,7 @@ public final class ShardContext {
     private final IntSupplier cacheBytesASlot;
     private final ShiftAlerts alerts;
     private final DemandGossip demand;
+    private final Sources sources;
     private final AtomicBoolean compacting = new AtomicBoolean();
 
     public ShardContext(
@@ -64,6 +65,7 @@ public final class ShardContext {
         this.shortOfHeap = shortOfHeap;
         this.cacheBytesASlot = cacheBytesASlot;
         this.alerts = new ShiftAlerts(clock, rpc, replicas, topology, leaders::batched);
+        this.sources = new Sources(clock, host.loops().getFirst(), rpc, topology);
         this.demand = new DemandGossip(clock, rpc, replicas, topology, leaders);
     }
 
@@ -93,6 +95,10 @@ public final class ShardContext {
 
     ShiftAlerts alerts() {
         return alerts;
+    }
+
+    public Sources sources() {
+        return sources;
     }
 
     DemandGossip demand() {

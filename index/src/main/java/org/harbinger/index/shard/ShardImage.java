@@ -154,6 +154,7 @@ public record ShardImage(StateHeader header, List<StoredSensor> rows, Collection
             } else {
                 state.owe(slot, row.getRegistration().getCarried().getDebtMs(), row.getUnanchoredChange());
                 state.table.setFlag(slot, SensorTable.FROZEN, row.getFrozen());
+                state.table.setFlag(slot, SensorTable.LISTENED, row.getListened());
             }
         }
         state.table.publish(header.getChange());

@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import org.harbinger.api.Attributes;
 import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Kind;
+import org.harbinger.api.Reach;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.core.forecast.Habits;
@@ -17,6 +18,8 @@ import org.harbinger.core.ledger.Ledger;
 import org.harbinger.core.plan.Planner;
 import org.harbinger.core.search.ServiceOdds;
 import org.harbinger.core.search.ShardSearch;
+import org.harbinger.core.search.SilenceOdds;
+import org.harbinger.core.table.LostMessages;
 import org.harbinger.core.table.NarrowColumn;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.core.table.TimeInterval;
@@ -103,10 +106,11 @@ public final class ShardState {
         uplinks = new UplinkSchedules(header.getRows());
         newest = new NewestColumn(header.getRows());
         Forecaster forecaster = new Forecaster(kind, table);
-        ShardSearch search = new ShardSearch(table, new ServiceOdds(table, forecaster, forecaster::lastValue));
+        SilenceOdds silence = new SilenceOdds(table, uplinks, forecaster);
+        ShardSearch search = new ShardSearch(table, new ServiceOdds(table, silence, forecaster::lastValue));
         Planner planner = new Planner(kind, table, forecaster, search, random);
         planner.setLossMillis(() -> time().getSeqFloor() / 1_000);
-        planner.setUplinks(uplinks);
+        planner.setUplinks(uplinks, silence);
         ShardInfo info = header.getInfo();
         contents = new Contents(
                 kind,
@@ -118,6 +122,7 @@ public final class ShardState {
                 forecaster,
                 planner,
                 search,
+                silence,
                 new Movers());
         if (!header.getForecaster().isEmpty()) {
             forecaster.importShared(header.getForecaster().toByteArray());
@@ -332,6 +337,7 @@ public final class ShardState {
                         pushed.getTrust(),
                         pushed.getAsOfMs(),
                         pushed.getSecondTaken()));
+        uplinks.setLostMessages(slot, LostMessages.of(pushed.getLostMessages()));
     }
 
     /** The highest number that a charge or a push has taken. An arm's reports may have higher ones. */
@@ -390,7 +396,10 @@ public final class ShardState {
             table.setFlag(slot, SensorTable.REPORTING, true);
         }
         OldRules.forgetArm(this, slot);
-        owe(slot, Math.max(leastDebtMillis, Ledger.spentMillis(readsPerHour(slot))), afterChange);
+        owe(
+                slot,
+                Math.max(leastDebtMillis, Ledger.spentMillis(readsPerHour(slot), table.readsPerDay(slot))),
+                afterChange);
     }
 
     /** Keeps a sensor's last reading from verifying anything. The old rules also forget when it said that it is out of service. */
@@ -434,7 +443,10 @@ public final class ShardState {
                 row.getOutOfService(),
                 row.getReports(),
                 Attributes.ofPacked(row.getAttributes().toByteArray()),
-                row.getDevice());
+                row.getDevice(),
+                row.getHeartbeatS(),
+                row.getOnWake() ? Reach.ON_WAKE : Reach.ALWAYS,
+                row.getReadsPerDay());
     }
 
     /** The sensors as they are, for use before the next change. */

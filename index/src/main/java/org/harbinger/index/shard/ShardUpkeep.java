@@ -5,18 +5,23 @@ import java.util.stream.Stream;
 import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Kind;
 import org.harbinger.cluster.Group;
+import org.harbinger.core.search.SilenceOdds;
 import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.shard.wire.Command;
 import org.harbinger.index.shard.wire.KindSpec;
 import org.harbinger.index.shard.wire.Observe;
 import org.harbinger.index.shard.wire.Open;
 import org.harbinger.runtime.Clock;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a replica in step with what no command tells it: the cluster metadata, the other replicas' demand, the neighbouring
  * shards, and the passing of time. Only the group's loop may use it.
  */
 final class ShardUpkeep {
+    private static final Logger LOG = LoggerFactory.getLogger(ShardUpkeep.class);
+
     private final Group group;
     private final ShardContext context;
     private final Clock clock;
@@ -40,9 +45,27 @@ final class ShardUpkeep {
         state.contents.forecaster().limitCache(context.cacheBytesASlot());
         context.demand().share(group, leading, state.contents.planner());
         context.alerts().tell(group, state.contents.forecaster().alerts());
+        followSources(state, leading);
         if (leading) {
             followKind(state, metadata);
             showDuePushes(state);
+        }
+    }
+
+    /** Call it for a rebuilt state too, or silence would count for nothing until the next second. */
+    void followSources(ShardState state, boolean leading) {
+        SilenceOdds silence = state.contents.silence();
+        List<String> deaf = silence.follow(context.sources()::of, clock.wallMillis()) && leading
+                ? silence.deafGateways()
+                : List.of();
+        if (!deaf.isEmpty()) {
+            LOG.warn(
+                    "Gateways {} say that they miss nothing, but the heartbeats of their sensors of {} have stopped. Check what feeds them.",
+                    deaf,
+                    state.kindSpec.getName());
+            Observe.Builder observe = Observe.newBuilder().addAllDeafGateways(deaf);
+            var _ = group.propose(
+                    Command.newBuilder().setObserve(observe).build().toByteString());
         }
     }
 

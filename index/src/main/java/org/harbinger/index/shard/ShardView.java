@@ -46,7 +46,8 @@ public final class ShardView {
                 ? 0
                 : Math.max(0, leader.tickMillis() - state.time.getTickMs());
         long debtMillis = row.getCarried().getDebtMs();
-        double available = Ledger.available(debtMillis, sinceTickMillis, state.readsPerHour(slot));
+        double available =
+                Ledger.available(debtMillis, sinceTickMillis, state.readsPerHour(slot), state.table.readsPerDay(slot));
         return SensorDetail.newBuilder()
                 .setRegistration(row)
                 .setReadsAvailable(row.getReadsPerHour() == 0 ? 0 : (int) available)

@@ -16,6 +16,7 @@ import org.harbinger.api.Attributes;
 import org.harbinger.api.Liabilities;
 import org.harbinger.api.Names;
 import org.harbinger.api.Purpose;
+import org.harbinger.api.Reach;
 import org.harbinger.api.Reading;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.SameGateway;
@@ -59,6 +60,7 @@ public final class SensorRoutes {
             @Nullable Double value) {}
 
     private static final int FIRST_VERSION_WITH_DEVICES = 8;
+    private static final int FIRST_VERSION_WITH_HEARTBEATS = 10;
 
     private record PastHour(List<ContactView> contacts, boolean complete, boolean armed) {}
 
@@ -107,8 +109,17 @@ public final class SensorRoutes {
     }
 
     private Written change(Request request) {
-        List<String> names =
-                List.of("paused", "reads_per_hour", "out_of_service", "reports", "device", "name", "attributes");
+        List<String> names = List.of(
+                "paused",
+                "reads_per_hour",
+                "out_of_service",
+                "reports",
+                "device",
+                "name",
+                "attributes",
+                "heartbeat_s",
+                "reach",
+                "reads_per_day");
         Fields fields = request.fields().allowOnly(names);
         List<String> given = names.stream().filter(fields::has).toList();
         Map<String, String> changes = Objects.requireNonNullElse(fields.optionalTexts("attributes"), Map.of());
@@ -125,7 +136,10 @@ public final class SensorRoutes {
                 fields.flag("out_of_service", old.outOfService()),
                 fields.flag("reports", old.reports()),
                 Attributes.of(old.attributes()).with(changes),
-                fields.has("device") ? fields.id("device") : old.device());
+                fields.has("device") ? fields.id("device") : old.device(),
+                fields.integer("heartbeat_s", old.heartbeatSeconds()),
+                fields.has("reach") ? Bodies.reach(fields) : old.reach(),
+                fields.integer("reads_per_day", old.readsPerDay()));
         return written(idIn(request), request.write(() -> registry.change(idIn(request), given, change)));
     }
 
@@ -158,6 +172,11 @@ public final class SensorRoutes {
                 .toList();
         if (sensors.stream().anyMatch(one -> !one.sensor().device().isEmpty())) {
             CommandVersion.requireIfNamed(request, FIRST_VERSION_WITH_DEVICES);
+        }
+        if (sensors.stream()
+                .map(SensorState::sensor)
+                .anyMatch(one -> one.heartbeatSeconds() + one.readsPerDay() > 0 || one.reach() != Reach.ALWAYS)) {
+            CommandVersion.requireIfNamed(request, FIRST_VERSION_WITH_HEARTBEATS);
         }
         return new SensorState.Page(sensors, page.next(), wasWhole && isWhole());
     }

@@ -65,11 +65,20 @@ public record Scenario(
     }
 
     public Scenario withMaxAgeSeconds(int seconds) {
-        return withCity(city.with(city.sensors(), city.mix(), city.uplinks(), OptionalInt.of(seconds)));
+        return withCity(city.with(city.sensors(), city.mix(), city.uplinks(), city.devices(), OptionalInt.of(seconds)));
     }
 
     public Scenario withUplinks(UplinkSpec uplinks) {
-        return withCity(city.with(city.sensors(), city.mix(), uplinks, city.maxAgeSeconds()));
+        return withCity(city.with(city.sensors(), city.mix(), uplinks, city.devices(), city.maxAgeSeconds()));
+    }
+
+    public Scenario withDevices(DeviceSpec devices) {
+        return withCity(city.with(city.sensors(), city.mix(), city.uplinks(), devices, city.maxAgeSeconds()));
+    }
+
+    /** Whether any sensor sends readings by itself. */
+    public boolean hasUplinks() {
+        return city.uplinks().share() > 0 || !city.devices().changes().shares().isEmpty();
     }
 
     private Scenario withCity(CitySpec other) {
@@ -105,6 +114,7 @@ public record Scenario(
                                 .map(kind -> new KindShare(kind.kind(), kind.share() / share))
                                 .toList(),
                         city.uplinks(),
+                        city.devices(),
                         city.maxAgeSeconds()))
                 .withLines(line -> kept.contains(line.kind()))
                 .withEvents(events.stream()
@@ -156,9 +166,15 @@ public record Scenario(
             Map<String, LocalDate> recordedDays,
             WeakBatteries weakBatteries,
             UplinkSpec uplinks,
+            DeviceSpec devices,
             int places,
             OptionalInt maxAgeSeconds) {
-        private CitySpec with(int newSensors, List<KindShare> newMix, UplinkSpec newUplinks, OptionalInt newMaxAge) {
+        private CitySpec with(
+                int newSensors,
+                List<KindShare> newMix,
+                UplinkSpec newUplinks,
+                DeviceSpec newDevices,
+                OptionalInt newMaxAge) {
             return new CitySpec(
                     newSensors,
                     gateways,
@@ -169,6 +185,7 @@ public record Scenario(
                     recordedDays,
                     weakBatteries,
                     newUplinks,
+                    newDevices,
                     places,
                     newMaxAge);
         }

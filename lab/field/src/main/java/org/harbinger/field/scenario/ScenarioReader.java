@@ -104,7 +104,10 @@ final class ScenarioReader {
                 "truth",
                 "recorded_day",
                 "weak_batteries",
-                "uplinks");
+                "uplinks",
+                "changes",
+                "sleepers",
+                "daily_limits");
         Section mix = city.section("mix");
         List<KindShare> shares =
                 mix.keys().stream().map(kind -> kindShare(mix, kind)).toList();
@@ -127,6 +130,7 @@ final class ScenarioReader {
                 byKind(city, "recorded_day", mix.keys(), Section::date),
                 weakBatteries(city),
                 uplinks(city),
+                new DeviceSpec(changes(city, mix.keys()), sleepers(city), dailyLimits(city)),
                 Math.ceilDiv(sensors, SENSORS_PER_PLACE),
                 OptionalInt.empty());
     }
@@ -153,13 +157,55 @@ final class ScenarioReader {
         return new Scenario.UplinkSpec(uplinks.number("share", 0, 1), everyMillis);
     }
 
+    private static DeviceSpec.Changes changes(Section city, List<String> kinds) {
+        if (!city.has("changes")) {
+            return DeviceSpec.Changes.NONE;
+        }
+        Section changes = city.section("changes").allowing("share", "heartbeat", "outages");
+        long heartbeatMillis = changes.positiveMillis("heartbeat");
+        if (heartbeatMillis < 10_000 || heartbeatMillis > 86_400_000 || heartbeatMillis % 1_000 != 0) {
+            throw changes.error("heartbeat", "must be whole seconds, from 10s to 1d");
+        }
+        Map<String, Double> shares = byKind(changes, "share", kinds, (shareOf, kind) -> shareOf.number(kind, 0, 1));
+        if (!changes.has("outages")) {
+            return new DeviceSpec.Changes(shares, heartbeatMillis, Long.MAX_VALUE, 0);
+        }
+        Section outages = changes.section("outages").allowing("every", "lasts");
+        if (outages.positiveMillis("lasts") >= outages.positiveMillis("every")) {
+            throw outages.error("lasts", "must be shorter than every");
+        }
+        return new DeviceSpec.Changes(shares, heartbeatMillis, outages.millis("every"), outages.millis("lasts"));
+    }
+
+    private static DeviceSpec.Sleepers sleepers(Section city) {
+        if (!city.has("sleepers")) {
+            return DeviceSpec.Sleepers.NONE;
+        }
+        Section sleepers = city.section("sleepers").allowing("share", "every", "awake");
+        if (sleepers.positiveMillis("awake") >= sleepers.positiveMillis("every")
+                || sleepers.millis("every") > 86_400_000) {
+            throw sleepers.error("every", "must be longer than awake, and at most 1d");
+        }
+        return new DeviceSpec.Sleepers(
+                sleepers.number("share", 0, 1), sleepers.millis("every"), sleepers.millis("awake"));
+    }
+
+    private static DeviceSpec.DailyLimits dailyLimits(Section city) {
+        if (!city.has("daily_limits")) {
+            return DeviceSpec.DailyLimits.NONE;
+        }
+        Section limits = city.section("daily_limits").allowing("share", "reads_per_day");
+        return new DeviceSpec.DailyLimits(
+                limits.number("share", 0, 1), limits.count("reads_per_day", 1, 24 * Scenario.FULL_READS_PER_HOUR));
+    }
+
     private static WeakBatteries weakBatteries(Section city) {
         if (!city.has("weak_batteries")) {
             return new WeakBatteries(0, Scenario.FULL_READS_PER_HOUR);
         }
         Section weak = city.section("weak_batteries").allowing("share", "reads_per_hour");
         return new WeakBatteries(
-                weak.number("share", 0, 1), weak.count("reads_per_hour", 1, Scenario.FULL_READS_PER_HOUR));
+                weak.number("share", 0, 1), weak.count("reads_per_hour", 0, Scenario.FULL_READS_PER_HOUR));
     }
 
     private static KindShare kindShare(Section mix, String kind) {

@@ -3,6 +3,7 @@ package org.harbinger.field.world;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
+import org.harbinger.field.scenario.DeviceSpec;
 import org.harbinger.field.scenario.Event;
 import org.harbinger.field.scenario.Scenario;
 import org.harbinger.field.world.Density.Point;
@@ -96,6 +97,24 @@ public final class City {
     /** The most contacts that the sensor allows in any hour. */
     public int readsPerHour(int sensor) {
         return hasWeakBattery(sensor) ? scenario.city().weakBatteries().readsPerHour() : Scenario.FULL_READS_PER_HOUR;
+    }
+
+    /** The most contacts that the sensor allows in any 24 hours, or 0 if it has no such limit. */
+    public int readsPerDay(int sensor) {
+        DeviceSpec.DailyLimits limits = scenario.city().devices().dailyLimits();
+        return devices.unit(sensor, 1) < limits.share() ? limits.readsPerDay() : 0;
+    }
+
+    /** 0 unless the sensor sends every change. */
+    public int heartbeatSeconds(int sensor) {
+        DeviceSpec.Changes changes = scenario.city().devices().changes();
+        boolean sends = sensor < initialSensors()
+                && devices.unit(sensor, 2) < changes.shares().getOrDefault(kindName(sensor), 0.0);
+        return sends ? (int) (changes.heartbeatMillis() / 1000) : 0;
+    }
+
+    public boolean sleeps(int sensor) {
+        return devices.unit(sensor, 3) < scenario.city().devices().sleepers().share();
     }
 
     public double lat(int sensor) {

@@ -35,7 +35,7 @@ public record Baselines(Harness harness, Supplier<CityModels> models) {
         return poll(kind, 0);
     }
 
-    /** The poller with one of the {@link #STAGGERS}. Its warm-up is its own, so that it is the same in every command. */
+    /** The poller with one of the {@link #STAGGERS}. Its warm-up is its own, so that it is the same in every command. It stands for polling in place of sending changes, and so hears none. */
     public Result poll(String kind, int stagger) {
         Scenario scenario = harness.scenario();
         double periodSeconds = Baseline.POLL.knob().firstGuess();
@@ -45,7 +45,7 @@ public record Baselines(Harness harness, Supplier<CityModels> models) {
                         / scenario.city().gateways()
                         / scenario.radio().gatewayReadsPerSecond());
         long warmUpMillis = Math.min(Scenario.WARM_UP_MILLIS, (long) (POLL_WARM_UP_ROUNDS * roundSeconds * 1000));
-        return new Harness(harness.field(), harness.sampleShare(), warmUpMillis)
+        return new Harness(harness.field(), harness.sampleShare(), warmUpMillis, /* hearsChanges= */ false)
                 .run(
                         kind,
                         world ->

@@ -32,6 +32,7 @@ final class Reader {
     private final long[] triedAtMillis;
     private final int[] misses;
     private final boolean[] inFlight;
+    private final boolean[] awaitsWakeUp;
     private final int[] contacts;
     private final int[] freeAtSeconds;
     private final int[] weakGapMillis;
@@ -50,12 +51,11 @@ final class Reader {
         triedAtMillis = readAtMillis.clone();
         misses = new int[sensors];
         inFlight = new boolean[sensors];
+        awaitsWakeUp = new boolean[sensors];
         contacts = new int[sensors];
         freeAtSeconds = new int[sensors * BUDGET];
-        weakGapMillis = world.sensors().stream()
-                .mapToInt(sensor ->
-                        sensor.readsPerHour() == BUDGET ? 0 : GUARDED_HOUR_SECONDS * 1000 / sensor.readsPerHour())
-                .toArray();
+        weakGapMillis =
+                world.sensors().stream().mapToInt(Reader::leastGapMillis).toArray();
         List<Gateway> all = world.gateways();
         Map<String, Integer> numbers = new HashMap<>();
         all.forEach(gateway -> numbers.put(gateway.id(), numbers.size()));
@@ -67,6 +67,12 @@ final class Reader {
                 .mapToDouble(gateway -> 1000 / capacity.applyAsDouble(gateway))
                 .toArray();
         gatewayIdleAtMillis = new double[all.size()];
+    }
+
+    private static int leastGapMillis(Sensor sensor) {
+        int hourMillis = GUARDED_HOUR_SECONDS * 1000;
+        int hourly = sensor.readsPerHour() == BUDGET ? 0 : hourMillis / Math.max(1, sensor.readsPerHour());
+        return Math.max(hourly, sensor.readsPerDay() == 0 ? 0 : 24 * hourMillis / sensor.readsPerDay());
     }
 
     Surroundings world() {
@@ -88,13 +94,18 @@ final class Reader {
                         <= (double) world.nowMillis();
     }
 
-    /** Starts a read, unless one is in flight, the budget is spent or the gateway is full. */
+    /** Starts a read, unless one is in flight, the budget is spent or the gateway is full. A sensor that sleeps is read when it next wakes. */
     boolean read(int sensor) {
         long nowMillis = world.nowMillis();
         int nowSecond = (int) ((nowMillis - startMillis) / 1000);
         int gateway = gateways[sensor];
         int oldest = sensor * BUDGET + contacts[sensor] % BUDGET;
         if (inFlight[sensor] || !hasRoom(gateway) || nowSecond < freeAtSeconds[oldest] || isResting(sensor)) {
+            return false;
+        }
+        long asleepMillis = world.asleepForMillis(sensor);
+        if (asleepMillis > 0) {
+            readOnWakeUp(sensor, asleepMillis);
             return false;
         }
         freeAtSeconds[oldest] = nowSecond + GUARDED_HOUR_SECONDS;
@@ -105,6 +116,19 @@ final class Reader {
         triedAtMillis[sensor] = nowMillis;
         world.read(sensor);
         return true;
+    }
+
+    private void readOnWakeUp(int sensor, long afterMillis) {
+        if (!awaitsWakeUp[sensor]) {
+            awaitsWakeUp[sensor] = true;
+            world.after(afterMillis, () -> {
+                awaitsWakeUp[sensor] = false;
+                // A full gateway, or a budget that is free in a moment, need not cost the whole wake-up.
+                if (!read(sensor) && !awaitsWakeUp[sensor] && !inFlight[sensor] && world.asleepForMillis(sensor) == 0) {
+                    readOnWakeUp(sensor, 500);
+                }
+            });
+        }
     }
 
     /** Like {@link #read}, but leaves a silent sensor alone for twice as long after each further miss. */
@@ -182,7 +206,9 @@ final class Reader {
 
     /** A weak battery's few contacts are spread evenly. */
     private boolean isResting(int sensor) {
-        return weakGapMillis[sensor] > 0 && contacts[sensor] > 0 && sinceTriedMillis(sensor) < weakGapMillis[sensor];
+        return weakGapMillis[sensor] > 0
+                && (world.sensors().get(sensor).readsPerHour() == 0
+                        || (contacts[sensor] > 0 && sinceTriedMillis(sensor) < weakGapMillis[sensor]));
     }
 
     private long sinceTriedMillis(int sensor) {

@@ -2,11 +2,13 @@ package org.harbinger.lab.burn;
 
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.harbinger.cluster.ClusterConfig;
 import org.harbinger.core.forecast.Fitter;
+import org.harbinger.field.scenario.DeviceSpec;
 import org.harbinger.field.scenario.Event;
 import org.harbinger.field.scenario.Scenario;
 import org.harbinger.field.trace.Traces;
@@ -98,6 +100,19 @@ final class BurnTown {
     static Scenario withLaterTimes(Scenario town) {
         String later = SCENARIO.replaceAll("(- \\{share(?!.*confidence).*)}", "$1, in_s: [0, 10, 720, 3600]}");
         return town.withTraffic(Scenario.parse(later, "the later times").traffic());
+    }
+
+    /**
+     * The same town with every sort of device. Its evidence expires long before a heartbeat, so that a silence which counts wrongly gives a
+     * wrong label. One read a day shows any ledger that is forgotten.
+     */
+    static Scenario withDevices(Scenario town) {
+        return town.withMaxAgeSeconds(90)
+                .withDevices(new DeviceSpec(
+                        new DeviceSpec.Changes(
+                                Map.of("parking-bay", 0.5, "bike-dock", 0.5), 300_000, 1_100_000, 100_000),
+                        new DeviceSpec.Sleepers(0.15, 120_000, 5_000),
+                        new DeviceSpec.DailyLimits(0.15, 1)));
     }
 
     /** A run in which every answer is checked, and a group takes a snapshot after about {@code tailBytes} of log. */

@@ -94,7 +94,8 @@ final class Editor {
             subject.work = subject.work.thenCompose(_ -> {
                 Sensor plain = CityLoader.registration(world, subject.number, subject.spot);
                 Sensor frugal = new Sensor(
-                        plain.id(), plain.kind(), plain.gateway(), plain.lat(), plain.lon(), "", 0, 1, false);
+                                plain.id(), plain.kind(), plain.gateway(), plain.lat(), plain.lon(), "", 0, 1, false)
+                        .withReadsPerDay(plain.readsPerDay());
                 return put(subject, subject.spot, frugal);
             });
         }
@@ -193,7 +194,11 @@ final class Editor {
                 orKept(old.paused(), random.nextInt(4) == 0),
                 orKept(old.outOfService(), random.nextInt(5) == 0),
                 false,
-                orKept(old.attributes(), random.nextInt(3) == 0 ? Map.of() : Map.of(pick(TEXTS), pick(TEXTS))));
+                orKept(old.attributes(), random.nextInt(3) == 0 ? Map.of() : Map.of(pick(TEXTS), pick(TEXTS))),
+                "",
+                plain.heartbeatSeconds(),
+                plain.reach(),
+                plain.readsPerDay());
     }
 
     private <T> T orKept(T old, T other) {

@@ -34,6 +34,9 @@ final class Workload {
     /** Apps also keep watches open in the seeds of these millions. */
     private static final List<Long> WATCH_MILLIONS = List.of(17L, 19L, 27L, 29L);
 
+    /** In the seeds of these millions, some sensors send every change, some sleep, and some have a daily limit. */
+    private static final List<Long> DEVICE_MILLIONS = List.of(14L, 24L);
+
     private Workload() {}
 
     static boolean hasWatches(long seed) {
@@ -79,6 +82,9 @@ final class Workload {
         events.sort(Comparator.comparingLong(Event::atMillis));
         Scenario played =
                 seed % STORMY_ONE_SEED_IN == 0 ? BurnTown.stormy(town.withEvents(events)) : town.withEvents(events);
+        if (DEVICE_MILLIONS.contains(seed / 1_000_000)) {
+            return BurnTown.withDevices(played);
+        }
         if (SHAPE_MILLIONS.contains(seed / 1_000_000)) {
             return BurnTown.withShapes(played);
         }

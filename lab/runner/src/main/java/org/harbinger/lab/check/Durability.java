@@ -38,6 +38,9 @@ final class Durability {
                 && saved.paused() == found.paused()
                 && saved.outOfService() == found.outOfService()
                 && saved.reports() == found.reports()
+                && saved.heartbeatSeconds() == found.heartbeatSeconds()
+                && saved.reach() == found.reach()
+                && saved.readsPerDay() == found.readsPerDay()
                 && saved.attributes().equals(found.attributes())
                 && Math.abs(saved.lat() - found.lat()) <= ROUNDING_DEGREES
                 && Math.abs(saved.lon() - found.lon()) <= ROUNDING_DEGREES;

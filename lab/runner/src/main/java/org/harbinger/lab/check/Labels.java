@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * No label is surer than its evidence. A predicted match or a rejection follows from its probability, and rests on an observation
- * no older than {@code max_age_s}. {@code age_s} is that observation's age, and no forecast is sure against a reading of a moment ago.
+ * no older than {@code max_age_s}, or on a silence that counts. {@code age_s} is that observation's age, and no forecast is sure against a reading of a moment ago.
  */
 final class Labels {
     /** Servers' clocks may differ by 5 s, and {@code age_s} is rounded down. */
@@ -137,7 +137,8 @@ final class Labels {
         if (matches && !roster.mayBeInService(sensor, page.askedMillis(), page.receivedMillis())) {
             return "though it is out of service";
         }
-        boolean tooOld = !hasAge(rows, row) || ageMillis(rows, row) > limitMillis(query);
+        boolean tooOld = !hasAge(rows, row)
+                || isTooOld(query, sensor, page.askedMillis(), page.receivedMillis(), ageMillis(rows, row));
         return label == Label.PREDICTED_MATCH && tooOld && !isExcused(page, row, sensor)
                 ? "with no evidence within max_age_s"
                 : null;
@@ -188,7 +189,7 @@ final class Labels {
         if (rows.label(row) != Label.PREDICTED_MATCH && rows.label(row) != Label.REJECTED) {
             return null;
         }
-        if (leastAgeMillis > limitMillis(query) + SLACK_MILLIS) {
+        if (isTooOld(query, sensor, page.askedMillis(), page.receivedMillis(), leastAgeMillis - SLACK_MILLIS)) {
             return "though its last observation is " + leastAgeMillis + " ms old, and past max_age_s";
         }
         return !rows.hasReading(row) && newest != null && defiesShown(query, page, rows.probability(row), newest)
@@ -201,7 +202,7 @@ final class Labels {
         LoggedContact newest =
                 ReadingBook.later(readings.newest(sensor, toMillis), readings.lastUplink(sensor, toMillis));
         long takenMillis = Math.max(historyEndMillis, newest == null ? Long.MIN_VALUE : newest.timeMillis());
-        return fromMillis - takenMillis > limitMillis(query)
+        return isTooOld(query, sensor, fromMillis, toMillis, fromMillis - takenMillis)
                 && !isTimeUnknown(fromMillis, toMillis)
                 && !isMisdated(newest)
                 && !roster.mayBeOutOfService(sensor, fromMillis, toMillis);
@@ -242,6 +243,12 @@ final class Labels {
     private boolean isExcused(ReceivedPage page, int row, int sensor) {
         return page.answer().rows().probability(row) == 0
                 && roster.mayBeOutOfService(sensor, page.askedMillis(), page.receivedMillis());
+    }
+
+    /** A heartbeat stands in for the kind's limit, and never for the query's own. */
+    private boolean isTooOld(Query query, int sensor, long fromMillis, long toMillis, long ageMillis) {
+        return ageMillis > limitMillis(query)
+                && (query.maxAgeSeconds() != null || !readings.mayVouch(sensor, fromMillis, toMillis, ageMillis));
     }
 
     private long limitMillis(Query query) {

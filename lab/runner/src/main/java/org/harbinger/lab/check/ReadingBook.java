@@ -71,6 +71,11 @@ final class ReadingBook {
         return uplinks.last(sensor, byMillis, Double.NaN);
     }
 
+    /** See {@link SentUplinks#mayVouch}. */
+    boolean mayVouch(int sensor, long fromMillis, long toMillis, long leastAgeMillis) {
+        return uplinks.mayVouch(sensor, fromMillis, toMillis, leastAgeMillis);
+    }
+
     static @Nullable LoggedContact later(@Nullable LoggedContact one, @Nullable LoggedContact other) {
         return one == null || (other != null && other.timeMillis() > one.timeMillis()) ? other : one;
     }

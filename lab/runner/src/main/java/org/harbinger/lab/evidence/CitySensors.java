@@ -49,4 +49,9 @@ public record CitySensors(City city) implements Sensors {
     public int readsPerHour(int sensor) {
         return city.readsPerHour(sensor);
     }
+
+    @Override
+    public int readsPerDay(int sensor) {
+        return city.readsPerDay(sensor);
+    }
 }

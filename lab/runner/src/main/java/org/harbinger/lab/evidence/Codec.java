@@ -17,6 +17,7 @@ import org.harbinger.api.LaterTime;
 import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
 import org.harbinger.api.Range;
+import org.harbinger.api.Reach;
 import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
 import org.harbinger.api.SensorGroup;
@@ -133,6 +134,9 @@ final class Codec {
             byte[] attributes = Attributes.of(sensor.attributes()).packed();
             out.writeInt(attributes.length);
             out.write(attributes);
+            out.writeInt(sensor.heartbeatSeconds());
+            out.writeByte(sensor.reach().ordinal());
+            out.writeInt(sensor.readsPerDay());
         }
     }
 
@@ -152,7 +156,11 @@ final class Codec {
                 in.readBoolean(),
                 in.readBoolean(),
                 in.readBoolean(),
-                readAttributes(in));
+                readAttributes(in),
+                "",
+                in.readInt(),
+                Reach.values()[in.readByte()],
+                in.readInt());
     }
 
     private static Attributes readAttributes(DataInput in) throws IOException {

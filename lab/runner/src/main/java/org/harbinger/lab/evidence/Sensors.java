@@ -30,4 +30,9 @@ public interface Sensors {
     default int readsPerHour(int sensor) {
         return Sensor.MAX_READS_PER_HOUR;
     }
+
+    /** The most in any 24 hours, or 0 if it has no such limit. */
+    default int readsPerDay(int sensor) {
+        return 0;
+    }
 }

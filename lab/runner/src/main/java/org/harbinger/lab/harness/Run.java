@@ -24,6 +24,7 @@ import org.harbinger.field.scenario.Event;
 import org.harbinger.field.scenario.Scenario;
 import org.harbinger.field.world.City;
 import org.harbinger.field.world.PolledHistory;
+import org.harbinger.field.world.Sleep;
 import org.harbinger.field.world.Timeline;
 import org.harbinger.field.world.Uplinks;
 import org.harbinger.field.world.World;
@@ -62,6 +63,7 @@ final class Run implements Surroundings {
     private final double sampleShare;
     private final long warmUpMillis;
     private final Timeline timeline;
+    private final Sleep sleep;
     /** The city's number for each of our sensors, which are in cell order as in a shard. */
     private final int[] inCity;
 
@@ -88,6 +90,7 @@ final class Run implements Surroundings {
         this.sampleShare = sampleShare;
         City city = field.city();
         kind = CityModels.kindsOf(field).get(field.scenario().kinds().indexOf(kindName));
+        sleep = new Sleep(field);
         timeline = Timeline.virtual(field.scenario());
         inCity = IntStream.range(0, city.initialSensors())
                 .filter(sensor -> city.kindName(sensor).equals(kindName))
@@ -117,21 +120,22 @@ final class Run implements Surroundings {
     private Sensor registration(int sensor) {
         City city = field.city();
         return new Sensor(
-                city.id(sensor),
-                kind.name(),
-                city.gatewayId(city.gateway(sensor)),
-                city.lat(sensor),
-                city.lon(sensor),
-                "",
-                field.truth().capacity(sensor),
-                city.readsPerHour(sensor),
-                false);
+                        city.id(sensor),
+                        kind.name(),
+                        city.gatewayId(city.gateway(sensor)),
+                        city.lat(sensor),
+                        city.lon(sensor),
+                        "",
+                        field.truth().capacity(sensor),
+                        city.readsPerHour(sensor),
+                        false)
+                .withReadsPerDay(city.readsPerDay(sensor));
     }
 
-    Result play(Policy.Factory factory) {
+    Result play(Policy.Factory factory, boolean hearsChanges) {
         Scenario scenario = field.scenario();
         policy = factory.create(this);
-        sendUplinks(policy);
+        sendUplinks(policy, hearsChanges);
         Traffic traffic = Traffic.of(scenario, field.city(), warmUpMillis, sampleShare);
         Driver.watchJumps(field, traffic);
         while (traffic.hasNext()) {
@@ -152,15 +156,18 @@ final class Run implements Surroundings {
     }
 
     /** Each arrives after its radio's delay, or after an outage if that holds it up. */
-    private void sendUplinks(Policy taker) {
-        if (field.scenario().city().uplinks().share() == 0) {
+    private void sendUplinks(Policy taker, boolean withChanges) {
+        if (!field.scenario().hasUplinks()) {
             return;
         }
         int[] ours = new int[field.city().initialSensors()];
         Arrays.fill(ours, -1);
         IntStream.range(0, inCity.length).forEach(sensor -> ours[inCity[sensor]] = sensor);
-        Uplinks.Cursor cursor =
-                new Uplinks(field).from(timeline.scenarioMillis(nowMillis), sensor -> ours[sensor] >= 0);
+        Uplinks.Cursor cursor = new Uplinks(field)
+                .from(
+                        timeline.scenarioMillis(nowMillis),
+                        sensor -> ours[sensor] >= 0
+                                && (withChanges || field.city().heartbeatSeconds(sensor) == 0));
         every(UPLINK_TICK_MILLIS, () -> {
             if (isDown()) {
                 return;
@@ -183,6 +190,15 @@ final class Run implements Surroundings {
             task.action.run();
         }
         nowMillis = millis;
+    }
+
+    @Override
+    public long asleepForMillis(int sensor) {
+        int number = inCity[sensor];
+        long millis = timeline.scenarioMillis(nowMillis);
+        return field.city().sleeps(number) && sleep.awakeForMillis(number, millis) == 0
+                ? sleep.nextWakeMillis(number, millis) - millis
+                : 0;
     }
 
     @Override

@@ -44,6 +44,9 @@ public interface Surroundings {
      */
     void read(int sensor);
 
+    /** 0 if the sensor can be read now. Otherwise it sleeps, and may be heard to wake after this long. */
+    long asleepForMillis(int sensor);
+
     /** The sensor's true value now, or NaN. Only the all-knowing lower bound may look. */
     double truth(int sensor);
 }

@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import org.harbinger.api.Expected;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
+import org.harbinger.api.Reach;
 import org.harbinger.api.Sensor;
 import org.harbinger.field.world.City;
 import org.harbinger.field.world.World;
@@ -160,7 +161,10 @@ public final class CityLoader {
                         world.truth().capacity(sensor),
                         city.readsPerHour(sensor),
                         false)
-                .withAttributes(Blocks.attributes(world, sensor));
+                .withAttributes(Blocks.attributes(world, sensor))
+                .withHeartbeatSeconds(city.heartbeatSeconds(sensor))
+                .withReach(city.sleeps(sensor) ? Reach.ON_WAKE : Reach.ALWAYS)
+                .withReadsPerDay(city.readsPerDay(sensor));
     }
 
     private void inBatches(BiFunction<Integer, Integer, Supplier<CompletableFuture<?>>> prepare) {

@@ -5,6 +5,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.harbinger.api.Answer;
+import org.harbinger.api.Coverage;
 import org.harbinger.api.Expected;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
@@ -75,6 +76,8 @@ public interface ClusterUnderTest {
 
     /** Gives the positions of the readings that were refused, as a garbled value is. */
     CompletableFuture<Set<Integer>> push(List<PushedReading> readings);
+
+    CompletableFuture<?> cover(String gateway, Coverage coverage);
 
     /** The pushes that these sensors' forecasts rest on, and that no answer shows yet. Only a simulated cluster tells. */
     default CompletableFuture<List<WaitingPush>> waitingPushes(List<String> ids) {

@@ -2,8 +2,10 @@ package org.harbinger.lab.load;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
@@ -11,6 +13,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.harbinger.api.Coverage;
 import org.harbinger.api.PushedReading;
 import org.harbinger.field.world.Uplinks;
 import org.harbinger.field.world.Uplinks.Uplink;
@@ -19,7 +23,8 @@ import org.harbinger.lab.evidence.Witness;
 
 /**
  * Stands for a network server that forwards the city's uplinks. It pushes what the radio has brought a few times a second, and sends
- * again whatever is not acknowledged. So after a fault the cluster gets repeats, and readings out of order.
+ * again whatever is not acknowledged. So after a fault the cluster gets repeats, and readings out of order. If sensors send
+ * changes, it also states each gateway's coverage, up to the oldest reading that has not been acknowledged.
  */
 final class UplinkSender {
     private static final long TICK_MILLIS = 250;
@@ -34,19 +39,25 @@ final class UplinkSender {
     private final PriorityQueue<Uplink> onTheRadio =
             new PriorityQueue<>(Comparator.comparingLong(UplinkSender::arrivalMillis));
     private final Deque<Uplink> unsent = new ArrayDeque<>();
-    private int underWay;
+    private final Uplinks uplinks;
+    private final long startMillis;
+    private final Set<List<Uplink>> underWay = Collections.newSetFromMap(new IdentityHashMap<>());
+    private long coveredMillis;
 
     private UplinkSender(World world, Schedule schedule, Witness witness) {
         this.world = world;
         this.schedule = schedule;
         this.cluster = schedule.cluster();
         this.witness = witness;
-        this.cursor = new Uplinks(world).from(nowMillis(), _ -> true);
+        this.uplinks = new Uplinks(world);
+        this.startMillis = nowMillis();
+        this.coveredMillis = startMillis;
+        this.cursor = uplinks.from(startMillis, _ -> true);
     }
 
     /** Sends until the scenario's time is up. */
     static void start(World world, Schedule schedule, Witness witness) {
-        if (world.scenario().city().uplinks().share() > 0) {
+        if (world.scenario().hasUplinks()) {
             schedule.cluster().loop().execute(new UplinkSender(world, schedule, witness)::tick);
         }
     }
@@ -62,9 +73,32 @@ final class UplinkSender {
                         arrived -> {
                             unsent.addAll(arrived);
                             send();
+                            cover(nowMillis);
                             var _ = schedule.at(nowMillis + TICK_MILLIS).thenRun(this::tick);
                         },
                         cluster.loop());
+    }
+
+    private void cover(long nowMillis) {
+        if (nowMillis - coveredMillis < Coverage.PERIOD_MILLIS
+                || world.scenario().city().devices().changes().shares().isEmpty()
+                || uplinks.isSourceDown(nowMillis)) {
+            return;
+        }
+        coveredMillis = nowMillis;
+        long sinceMillis = Math.max(startMillis, uplinks.sourceReturnedMillis(nowMillis));
+        long throughMillis = Stream.concat(unsent.stream(), underWay.stream().flatMap(List::stream))
+                .mapToLong(uplink -> arrivalMillis(uplink) - 1)
+                .reduce(nowMillis, Math::min);
+        for (int gateway = 0;
+                sinceMillis <= throughMillis && gateway < world.city().gateways();
+                gateway++) {
+            var _ = cluster.cover(
+                    world.city().gatewayId(gateway),
+                    new Coverage(
+                            schedule.timeline().unixMillis(sinceMillis),
+                            schedule.timeline().unixMillis(throughMillis)));
+        }
     }
 
     private List<Uplink> arrivedBy(long nowMillis) {
@@ -77,12 +111,12 @@ final class UplinkSender {
     }
 
     private void send() {
-        while (!unsent.isEmpty() && underWay < MOST_UNDER_WAY) {
+        while (!unsent.isEmpty() && underWay.size() < MOST_UNDER_WAY) {
             List<Uplink> batch = new ArrayList<>();
             while (!unsent.isEmpty() && batch.size() < REQUEST_ROWS) {
                 batch.add(unsent.removeFirst());
             }
-            underWay++;
+            underWay.add(batch);
             long sentMillis = cluster.clock().wallMillis();
             var _ = CompletableFuture.supplyAsync(
                             () -> cluster.push(
@@ -91,7 +125,7 @@ final class UplinkSender {
                     .thenCompose(refused -> refused)
                     .whenCompleteAsync(
                             (refused, failure) -> {
-                                underWay--;
+                                underWay.remove(batch);
                                 if (failure == null) {
                                     acknowledged(batch, refused, sentMillis);
                                 } else {

@@ -12,6 +12,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.harbinger.api.Answer;
+import org.harbinger.api.Coverage;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
 import org.harbinger.api.PushedReading;
@@ -155,6 +156,12 @@ public final class SimClient implements ClusterUnderTest {
                 .thenApply(result -> result.refused().stream()
                         .map(Registry.RefusedRow::index)
                         .collect(Collectors.toSet()));
+    }
+
+    @Override
+    public CompletableFuture<?> cover(String gateway, Coverage coverage) {
+        return call(
+                node -> CompletableFuture.supplyAsync(() -> node.sources().state(gateway, coverage), Runnable::run));
     }
 
     @Override

@@ -13,13 +13,16 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.harbinger.api.Answer;
+import org.harbinger.api.Coverage;
 import org.harbinger.api.Expected;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
 import org.harbinger.api.PushedReading;
 import org.harbinger.api.Query;
+import org.harbinger.api.Reach;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
+import org.harbinger.api.SensorDraft;
 import org.harbinger.client.HarbingerClient;
 import org.harbinger.client.Operator;
 import org.harbinger.client.transport.HttpTransport;
@@ -209,8 +212,34 @@ public final class HttpCluster implements ClusterUnderTest, AutoCloseable {
         // latency.
         Executor writer = sensors.size() > FEW_ROWS ? background() : Runnable::run;
         return Futures.done()
-                .thenComposeAsync(_ -> operator.putSensors(sensors, false), writer)
+                .thenComposeAsync(
+                        _ -> operator.putSensors(
+                                sensors.stream().map(HttpCluster::draftOf).toList(), false),
+                        writer)
                 .thenAccept(HttpCluster::requireAllTaken);
+    }
+
+    /** It names no field that a server of 0.4.0 would refuse, unless the sensor uses that. */
+    private static SensorDraft draftOf(Sensor sensor) {
+        return new SensorDraft(
+                sensor.id(),
+                sensor.kind(),
+                sensor.gateway(),
+                sensor.lat(),
+                sensor.lon(),
+                sensor.name(),
+                sensor.capacity(),
+                sensor.readsPerHour(),
+                sensor.paused(),
+                sensor.outOfService(),
+                sensor.reports(),
+                sensor.attributes(),
+                null,
+                null,
+                sensor.device(),
+                sensor.heartbeatSeconds() == 0 ? null : sensor.heartbeatSeconds(),
+                sensor.reach() == Reach.ALWAYS ? null : sensor.reach(),
+                sensor.readsPerDay() == 0 ? null : sensor.readsPerDay());
     }
 
     @Override
@@ -219,6 +248,11 @@ public final class HttpCluster implements ClusterUnderTest, AutoCloseable {
                         .map(model -> org.harbinger.wire.Model.of(model.id(), model.bytes()))
                         .toList())
                 .thenAccept(HttpCluster::requireAllTaken);
+    }
+
+    @Override
+    public CompletableFuture<?> cover(String gateway, Coverage coverage) {
+        return client.pusher(token).cover(gateway, coverage);
     }
 
     @Override
