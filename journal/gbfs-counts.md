@@ -19,3 +19,7 @@ No live feed was tried. A missing count, an unknown type or a list that does not
 
 **One set of dating rules.** Each count has its own `StationReadings`, over the same parsed file, so every rule on stale and misdated copies holds for each with no new case. A parsed station keeps only the members of the chosen counts.
 Otherwise two entries for one station that differed only in their docks would have become a conflict for users who follow only bikes.
+
+## At the limit
+
+A made-up feed of 50,000 stations, each with three types of vehicle, became 150,000 sensors in 35 s on one server and busy shared cores. The gateway had the manual's 400 MB of heap. The half of the stations that took no returns were all rejected for docks.

@@ -40,3 +40,8 @@ TLV does not say whether four bytes are an integer or a float. Guessing from the
 ## Left
 
 Registrations and sessions are in memory, so a restart leaves a device unread until its next update. A device's Send is refused, because acknowledging values that nothing keeps would lose them silently. No physical device, and no client but Leshan's, was tried.
+
+## At some size
+
+A gateway with a list of 20,000 devices and 40,000 sensors was ready in 5 s, and used 70 MB of heap. 200 of Leshan's clients then registered. Two searches that were sent together verified all their 400 sensors in 0.8 s, with 217 contacts at the devices.
+That was on busy shared cores. No more than 200 devices were ever registered at once.
