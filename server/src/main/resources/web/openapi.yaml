@@ -141,6 +141,35 @@ paths:
       responses:
         "200": {description: The stream of events, content: {text/event-stream: {schema: {type: string}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/tiles/{z}/{x}/{y}.mvt:
+    parameters:
+      - {name: z, in: path, required: true, example: 0, schema: {type: integer, minimum: 0, maximum: 22}, description: "The zoom"}
+      - {name: x, in: path, required: true, example: 0, schema: {type: integer, minimum: 0}, description: "The column, from the antimeridian"}
+      - {name: "y", in: path, required: true, example: 0, schema: {type: integer, minimum: 0}, description: "The row, from the north"}
+    get:
+      tags: [Search]
+      operationId: tile
+      summary: A search as a vector tile, for a map
+      description: >-
+        The layer `cells` has 32 by 32 squares, each with `in_scope`, `predicted_match`, `unchecked`, `rejected`, `expected_matches` and the mean `probability`.
+        A tile with up to 800 sensors also has the layer `sensors`, with each one's `id`, `label` and `probability`. `probability` is left out where none is known.
+        A tile causes no read, verifies nothing, has under 200 kB and may be up to 10 s old. One that could lack sensors is a 503.
+      security: [{}, {key: []}, {operator: []}]
+      parameters:
+        - {name: kind, in: query, required: true, example: bike-dock, schema: {type: string}, description: "Such as parking-bay, bike-dock, air-monitor or river-gauge"}
+        - {name: gte, in: query, example: 5, schema: {type: number}, description: "A match has at least this value"}
+        - {name: gt, in: query, schema: {type: number}, description: "A match is above this value"}
+        - {name: lte, in: query, schema: {type: number}, description: "A match has at most this value"}
+        - {name: lt, in: query, schema: {type: number}, description: "A match is below this value"}
+        - {name: in_s, in: query, schema: {type: number, minimum: 0, maximum: 3600}, description: "Asks about this many seconds from now"}
+        - {name: at, in: query, schema: {type: string, format: date-time}, description: "Asks about this time in the next hour"}
+        - {name: confidence, in: query, schema: {type: number, exclusiveMinimum: 0, exclusiveMaximum: 1, default: 0.9}, description: "A forecast with at least this probability is a predicted match"}
+        - {name: reject_below, in: query, schema: {type: number, minimum: 0, maximum: 1, default: 0.1}, description: "A sensor with a lower probability is rejected. With 0 none is, and an unlikely sensor is unchecked, with its low probability."}
+        - {name: max_age_s, in: query, schema: {type: integer, minimum: 1, maximum: 31536000}, description: "A sensor whose last reading is older is unchecked. The kind's by default."}
+        - {name: where, in: query, schema: {type: string}, description: "Only sensors with these attributes, as in a search"}
+      responses:
+        "200": {description: "The tile, which is empty if it has no sensors", content: {application/vnd.mapbox-vector-tile: {schema: {type: string, format: binary}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/tickets:
     post:
       operationId: takeTicket

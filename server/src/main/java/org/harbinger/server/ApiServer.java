@@ -36,6 +36,7 @@ import org.harbinger.server.routes.StopNotice;
 import org.harbinger.server.routes.UpgradeRoute;
 import org.harbinger.server.routes.UsageRoute;
 import org.harbinger.server.routes.WatchRoute;
+import org.harbinger.server.tiles.TileRoute;
 import org.jspecify.annotations.Nullable;
 
 /** The HTTP API of one index server: its routes, who may call them, and its metrics. */
@@ -89,6 +90,7 @@ public final class ApiServer implements AutoCloseable {
         routes.add(UsageRoute.of(node));
         routes.add(UpgradeRoute.of(node));
         routes.addAll(new OgcRoutes(node).routes());
+        routes.add(new TileRoute(node::search).route());
         routes.add(metrics.route());
         routes.add(StaticFiles.route());
         Gatekeeper gatekeeper = new Gatekeeper(node, standIn, origins);

@@ -136,6 +136,11 @@ public final class SearchUrl {
         return read(given, unused -> area);
     }
 
+    /** Reads a search whose area came in its path. */
+    public static Query parseIn(Parameters given, Area.Box box) {
+        return read(given, unused -> box);
+    }
+
     private static Query read(Parameters given, Function<Parameters, Area> area) {
         given.allowOnly(PARAMETERS);
         Mode mode = given.has("mode") ? WireNames.parse(Mode.class, "mode", given.text("mode")) : Mode.RELIABLE;

@@ -62,7 +62,9 @@ final class ChanceBins {
                 bins.sums[bin] += part.remarks().getBinSums(bin);
             }
         }
-        scope.repeatedChances().forEach(bins::remove);
+        for (int row = 0; row < scope.surplus().size(); row++) {
+            bins.remove(scope.surplus().probability(row));
+        }
         EnoughMatches enough = new EnoughMatches();
         for (int bin = 0; bin < UNKNOWN; bin++) {
             enough.add(bins.sums[bin] / Math.max(1, bins.sensors[bin]), bins.sensors[bin]);

@@ -34,6 +34,9 @@ public final class NewForms {
     }
 
     private static @Nullable String newParameter(Query query) {
+        if (query.projection().hasGrid()) {
+            return "tiles";
+        }
         if (query.mode() == Mode.ANY || query.mode() == Mode.GROUPS) {
             return "mode";
         }

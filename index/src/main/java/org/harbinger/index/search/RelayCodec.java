@@ -1,5 +1,6 @@
 package org.harbinger.index.search;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -12,6 +13,7 @@ import org.harbinger.api.Projection;
 import org.harbinger.api.Query;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.SensorGroup;
+import org.harbinger.api.TileGrid;
 import org.harbinger.index.search.wire.AskQuery;
 import org.harbinger.index.search.wire.GroupReply;
 import org.harbinger.index.search.wire.QueryRefusal;
@@ -52,6 +54,10 @@ final class RelayCodec {
         answer.forecastForMillis().ifPresent(reply::setForecastForMs);
         Optional.ofNullable(answer.extras().probability()).ifPresent(reply::setProbability);
         answer.extras().groups().forEach(group -> reply.addGroups(encode(group)));
+        TileGrid grid = answer.extras().grid();
+        if (grid != null) {
+            reply.setGrid(ByteString.copyFrom(grid.packed()));
+        }
         for (Area.Box box : answer.missing()) {
             reply.addAllMissing(List.of(box.west(), box.south(), box.east(), box.north()));
         }
