@@ -5,6 +5,7 @@ import { after, before, describe, it } from "node:test";
 import axe from "axe-core";
 import { chromium } from "playwright-core";
 import { HarbingerClient } from "../main/client/index.js";
+import { layersIn } from "../main/map/vector-tile.js";
 import { startDemo } from "./demo.js";
 
 const MARKUP_ID = "<img src=x onerror=alert(1)>";
@@ -107,7 +108,17 @@ describe("the map page", { timeout: 300_000 }, () => {
   });
 
   it("stops calling a sensor verified when its time is up", async () => {
-    await page.getByLabel("Show").selectOption("verified");
+    const asked = await searchesDuring(async () => {
+      await page.getByLabel("Show").selectOption("verified");
+      await sees("#headline", "Press Search");
+      await page.locator("#map").click({ position: { x: 400, y: 300 } });
+      await sees("#headline", "Press Search");
+    });
+    assert.deepEqual(
+      asked.filter((url) => url.includes("confidence")),
+      [],
+    );
+    await page.getByRole("button", { name: "Search" }).click();
     await sees("#headline", /^\d+ match(es)?$/);
     await sees("#sensors li", /Verified +\d+ bikes, \d s ago/);
     await sees("#legend li", /^0 verified/);
@@ -326,6 +337,46 @@ describe("the map page", { timeout: 300_000 }, () => {
     await assertAccessible();
     await page.reload();
     assert.equal(await inScope(), drawn);
+    const corners = await page.inputValue("#points");
+    await page.locator("#map").click({ position: { x: 180, y: 180 } });
+    assert.equal(await page.inputValue("#points"), corners);
+    await page.goto(link);
+  });
+
+  it("offers good matches first, and makes no demand outside a demo until it may", async (context) => {
+    const tab = await browser.newPage();
+    context.after(() => tab.close());
+    /** @type {string[]} */
+    const asked = [];
+    tab.on("request", (request) => /v1.(search|watch)/.test(request.url()) && asked.push(request.url()));
+    await tab.goto(demo.servers[0].url);
+    await tab.locator("#headline", { hasText: " among " }).waitFor();
+    await tab.getByLabel("Show").selectOption({ index: 0 });
+    await tab.locator("#headline", { hasText: /^\d+ match(es)?$/ }).waitFor();
+    assert.match(String(asked.at(-1)), /mode=any/);
+    assert.deepEqual(
+      asked.filter((url) => !url.includes("demand=none")),
+      [],
+    );
+
+    const demanding = tab.waitForRequest((request) => /v1.search(?!.*demand=none)/.test(request.url()));
+    await tab.getByLabel("May read sensors").check();
+    await demanding;
+  });
+
+  it("shades all of an area that has too many sensors to list, and says where it cannot", async () => {
+    const link = page.url();
+    await page.getByLabel("Find").selectOption("parking-bay");
+    await page.getByLabel("Within").selectOption("20000");
+    await sees("#legend li", "Chance of a match");
+    await page.waitForFunction(() => {
+      const canvas = /** @type {HTMLCanvasElement} */ (document.querySelector(".leaflet-sensors-pane canvas"));
+      return canvas.getContext("2d")?.getImageData(0, 0, canvas.width, canvas.height).data.some(Boolean);
+    });
+    await assertAccessible();
+    await page.route("**/v1/tiles/**", (route) => route.fulfill({ status: 409, json: { detail: "not today" } }));
+    await sees("#warning", "cannot be shaded: not today");
+    await page.unroute("**/v1/tiles/**");
     await page.goto(link);
   });
 
@@ -338,7 +389,21 @@ describe("the map page", { timeout: 300_000 }, () => {
     await operate("PUT", "/v1/sensors/newcomer", { kind: "bike-dock", lat: 51.5, lon: -0.12, reads_per_hour: 0 });
     await sees("#headline", ` among ${(in_scope + 1).toLocaleString("en-US")}`);
     await operate("DELETE", "/v1/sensors/newcomer", {});
+    await sees("#legend li", "Chance of a match");
     await page.goto(link);
+  });
+
+  it("reads a tile's cells and sensors as the search counts them", async () => {
+    const client = new HarbingerClient([demo.servers[0].url]);
+    const query = { kind: "river-gauge", gte: 1 };
+    const { cells = [], sensors = [] } = layersIn(await client.tile([0, 0, 0], query));
+    const { counts } = await client.search({ ...query, mode: "count" });
+    assert.equal(
+      cells.reduce((sum, { properties }) => sum + properties.in_scope, 0),
+      counts.in_scope,
+    );
+    assert.equal(new Set(sensors.map(({ properties }) => properties.id)).size, counts.in_scope);
+    assert.ok(cells.every(({ properties: { probability } }) => probability >= 0 && probability <= 1));
   });
 
   it("says in the form's own order what is wrong with a point, and forgets it for a circle", async () => {

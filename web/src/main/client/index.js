@@ -130,6 +130,20 @@ export class HarbingerClient {
     }
   }
 
+  /**
+   * One vector tile, for a map. It reads no sensor.
+   * @param {[z: number, x: number, y: number]} place
+   * @param {import("./types.js").TileQuery} query
+   * @param {{signal?: AbortSignal}} [options]
+   * @returns {Promise<Uint8Array>}
+   */
+  async tile(place, query, { signal } = {}) {
+    const path = pathOf(`tiles/${place.join("/")}.mvt`, query);
+    // A wide tile may take a while, and asking a second server would only double that work.
+    return (await this.#servers.get({ path: () => path, waitMs: 1000, isBinary: true, isComplete: () => true, signal }))
+      .body;
+  }
+
   /** @returns {Promise<Kind[]>} */
   async kinds() {
     return (await this.#read("/v1/kinds", 0)).kinds;
@@ -165,7 +179,7 @@ function bodyOf({ intersects, buffer_m }) {
 }
 
 /**
- * @param {"search" | "watch"} call
+ * @param {string} call
  * @param {Query} query
  */
 function pathOf(call, { where = {}, ...rest }) {

@@ -38,6 +38,7 @@ export class Unanswered extends HarbingerError {
  * @typedef {object} Request
  * @property {(spentMs: number) => string} path
  * @property {string} [posted] JSON to send in a POST
+ * @property {boolean} [isBinary] whether the body is wanted as bytes, and not as JSON
  * @property {number} waitMs how long a healthy server may take
  * @property {(body: any) => boolean} isComplete throws if the body is no answer at all
  * @property {AbortSignal} [signal]
@@ -201,7 +202,7 @@ export class Servers {
    * @param {number} spentMs
    * @returns {Promise<Arrival | Failure>} never a rejection
    */
-  async #ask(server, { path, posted, isComplete, signal }, spentMs) {
+  async #ask(server, { path, posted, isBinary, isComplete, signal }, spentMs) {
     const { url } = this.#links[server];
     const sentMs = nowMs();
     try {
@@ -209,7 +210,7 @@ export class Servers {
       this.#links[server].heardMs = performance.now();
       if (!this.#generations.admits(response.headers)) return { server, error: superseded(url), unreachable: true };
       if (response.ok) {
-        const body = await jsonOf(response);
+        const body = isBinary ? new Uint8Array(await bounded(response).arrayBuffer()) : await jsonOf(response);
         return {
           server,
           body,
@@ -292,16 +293,21 @@ function milliseconds(name, given) {
  * @param {Response} response
  * @returns {Promise<any>}
  */
-function jsonOf({ body }) {
+function jsonOf(response) {
+  return bounded(response).json();
+}
+
+/** @param {Response} response */
+function bounded({ body }) {
   let bytes = 0;
-  const bounded = new TransformStream({
+  const counter = new TransformStream({
     transform(chunk, controller) {
       bytes += chunk.byteLength;
       if (bytes > LONGEST_REPLY_BYTES) throw new RangeError("the reply is over 64 MB");
       controller.enqueue(chunk);
     },
   });
-  return new Response(body?.pipeThrough(bounded)).json();
+  return new Response(body?.pipeThrough(counter));
 }
 
 /**

@@ -187,6 +187,11 @@ export interface Kind {
   max_age_s: number;
 }
 
+export type TileQuery = Pick<
+  Query,
+  "kind" | "gte" | "gt" | "lte" | "lt" | "in_s" | "at" | "confidence" | "reject_below" | "max_age_s" | "where"
+>;
+
 export interface Overview {
   health: "healthy" | "degraded" | "impaired";
   sensors: number;

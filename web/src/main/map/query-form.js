@@ -1,13 +1,11 @@
 /** @import { Kind, Query } from "../client/types.js" */
+import { demoUrls } from "./address.js";
 import { byId, element, setText } from "./dom.js";
 import { asQuery, pointsIn, pointsLacking } from "./drawing.js";
 
 const FIELDS = ["kind", "gte", "lte", "radius", "mode", "count", "lat", "lon", "minutes", "points"];
 const NEEDED = ["kind", "lat", "lon"];
 const USUAL_RADIUS = "500";
-
-/** The sensors on each page of a whole city. */
-export const CITY_PAGE = 10_000;
 
 /** @type {Query["fields"]} */
 const SHOWN = [
@@ -66,10 +64,13 @@ export class QueryForm {
     this.#kinds = kinds;
     const options = kinds.map(({ name }) => element("option", { value: name }, name));
     byId("kind").replaceChildren(...options);
+    // Looking must spend no battery, but a demo's sensors have none, and nobody else asks about them.
+    field("reads").defaultChecked = demoUrls("storm").length > 0;
     const form = byId("query");
     form.addEventListener("change", ({ target }) => {
       const { id } = /** @type {HTMLElement} */ (target);
       if (id === "kind") this.choose(this.kind);
+      if (id === "radius") field("draws").checked = true;
       this.#fitToChoices();
       onChange(id);
     });
@@ -153,6 +154,8 @@ export class QueryForm {
     /** @type {HTMLFormElement} */ (byId("query")).reset();
     for (const id of FIELDS) field(id).value = saved.get(id) ?? field(id).value;
     this.#fitToChoices();
+    // A shape that comes whole is to be looked at.
+    field("draws").checked = this.pointsLacking > 0;
     for (const [name, value] of saved) {
       if (!FIELDS.includes(name)) return `The link has “${name}”, which is none of ${FIELDS.join(", ")}.`;
       if (saved.getAll(name).length > 1) return `The link has “${name}” more than once.`;
@@ -193,26 +196,33 @@ export class QueryForm {
     return gte > lte ? "Nothing can match, because “At least” is above “At most”." : "";
   }
 
-  /** @returns {Query} */
-  query() {
+  /** What is asked, wherever that may be. */
+  tileQuery() {
     const lte = optionalNumber("lte");
     const gte = optionalNumber("gte") ?? (lte === undefined ? this.kind.min : undefined);
+    return { kind: this.kind.name, gte, lte, ...(this.#minutes > 0 && { in_s: 60 * this.#minutes }) };
+  }
+
+  /** @returns {Query} */
+  query() {
     const { shape, points, ...circle } = this.area();
-    const limit = Number(field("count").value);
-    // A search that names its time verifies nothing, so the pages of a city can be shown as one answer.
-    const where = shape === "circle" ? circle : shape === "city" ? { in_s: 0, wait_ms: 0 } : asQuery(shape, points);
+    if (shape === "city") return { ...this.tileQuery(), mode: "count", demand: "none" };
     const range = {
-      kind: this.kind.name,
-      ...where,
-      ...(this.#minutes > 0 && { in_s: 60 * this.#minutes }),
-      gte,
-      lte,
+      ...this.tileQuery(),
+      ...(shape === "circle" ? circle : asQuery(shape, points)),
+      ...(!this.verifies && !field("reads").checked && { demand: /** @type {const} */ ("none") }),
       fields: SHOWN,
       rejected: /** @type {const} */ ("count"),
     };
+    const [mode, limit] = [field("mode").value, Number(field("count").value)];
     if (this.watches) return range;
-    if (field("mode").value === "all") return { ...range, limit: shape === "city" ? CITY_PAGE : 5000 };
-    return { ...range, mode: "top", limit, ...(this.verifies && { confidence: 1, wait_ms: 3000 }) };
+    if (mode === "all") return { ...range, limit: 5000 };
+    return {
+      ...range,
+      mode: mode === "any" ? "any" : "top",
+      limit,
+      ...(this.verifies && { confidence: 1, wait_ms: 3000 }),
+    };
   }
 
   get #minutes() {
@@ -233,6 +243,7 @@ export class QueryForm {
     const { family, unit } = this.kind;
     for (const id of ["gte-unit", "lte-unit"]) setText(id, family === "two-state" ? `(1 is ${unit})` : `(${unit})`);
     field("live").disabled = this.verifies || this.watches;
+    field("reads").disabled = this.verifies || shape === "city";
     field("count").disabled = field("mode").value === "all" || this.watches;
   }
 }

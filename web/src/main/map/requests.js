@@ -1,29 +1,21 @@
 /** @import { HarbingerClient } from "../client/index.js" */
 /** @import { Answer, Query } from "../client/types.js" */
+import { HarbingerError } from "../client/index.js";
 import { VERIFIED_MS } from "./words.js";
 
-/** More pages than this would take too long to fetch and to draw. */
-const MOST_PAGES = 5;
-
 /**
- * An answer with the candidates of its first few pages. Its `next` is null only if those are all.
+ * A cluster that is still being upgraded refuses `demand: "none"`, and the page must work there too.
  * @param {HarbingerClient} client
  * @param {Query} query
- * @param {AbortSignal} signal
+ * @param {AbortSignal} [signal]
  */
-export async function firstPages(client, query, signal) {
-  /** @type {Answer[]} */
-  const pages = [];
-  for await (const page of client.pages(query, { signal })) {
-    if (pages.push(page) === MOST_PAGES) break;
+export async function search(client, query, signal) {
+  try {
+    return await client.search(query, { signal });
+  } catch (error) {
+    if (!(error instanceof HarbingerError && error.status === 409 && error.parameter === "demand")) throw error;
+    return client.search({ ...query, demand: undefined, wait_ms: 0 }, { signal });
   }
-  return {
-    ...pages[0],
-    candidates: pages.flatMap((page) => page.candidates),
-    complete: pages.every((page) => page.complete),
-    missing: pages.flatMap((page) => page.missing),
-    next: pages[pages.length - 1].next,
-  };
 }
 
 /**

@@ -2,6 +2,7 @@
 /** @import { Row } from "./watched.js" */
 import { demoteExpired, nowMs } from "../client/index.js";
 import { byId, element, setText } from "./dom.js";
+import { shadingLegend } from "./shading.js";
 import { symbol } from "./symbols.js";
 import { LABELS, VERIFIED_MS, chance, distance, duration, evidence, expectation, number } from "./words.js";
 
@@ -30,6 +31,11 @@ export class Results {
     );
   }
 
+  /** Whether there are too many sensors to draw each, so that the map is shaded instead. */
+  get isShaded() {
+    return this.query.mode === "count" || Boolean(this.answer.next);
+  }
+
   /** Demotes what has run out, and returns how long the rest may be shown as it is. */
   expire() {
     demoteExpired(this.query, this.answer);
@@ -39,11 +45,10 @@ export class Results {
 
   /** What makes this answer less than the whole truth, if anything. */
   warning() {
-    const { complete, missing, next } = this.answer;
+    const { complete, missing } = this.answer;
     return [
       !complete && "Incomplete answer: some servers are not answering, so their sensors are unchecked.",
       missing.length > 0 && "Sensors inside the dashed boxes may be missing.",
-      next && "There are too many sensors to draw them all. Narrow the area.",
     ]
       .filter(Boolean)
       .join(" ");
@@ -52,7 +57,12 @@ export class Results {
   /** @param {Row} sensor */
   describe(sensor) {
     const sentUnixMs = Date.parse(this.answer.sent_at);
-    const context = { sentUnixMs, sinceMs: nowMs() - this.#askedMs, lapsed: this.#wasVerified(sensor) };
+    const context = {
+      sentUnixMs,
+      sinceMs: nowMs() - this.#askedMs,
+      lapsed: this.#wasVerified(sensor),
+      reads: this.query.demand !== "none",
+    };
     const likelihood = sensor.label === "verified-match" ? "" : chance(sensor.probability);
     const meters = metersTo(sensor);
     const forecast = sensor.label === "verified-match" ? "" : expectation(sensor, this.kind);
@@ -106,8 +116,9 @@ export class Results {
       matches === 0 && counts.unchecked > 0
         ? none
         : `${number(matches)} ${lapsed ? "matched when read" : matches === 1 ? "match" : "matches"}`;
-    const scope = this.query.mode === "top" ? "" : ` among ${number(counts.in_scope)}`;
-    const empty = complete && counts.in_scope === 0 && this.query.mode !== "top";
+    const isRanked = this.query.mode === "top" || this.query.mode === "any";
+    const scope = isRanked ? "" : ` among ${number(counts.in_scope)}`;
+    const empty = complete && counts.in_scope === 0 && !isRanked;
     const later = this.#laterTime && ` at ${this.#laterTime}`;
     setText("headline", empty ? "No such sensors here" : found + scope + later + (complete ? "" : ", incomplete"));
     // A watch keeps its labels current, but not the chances whose sum this is.
@@ -120,13 +131,15 @@ export class Results {
     ];
     setText("summary", summary.filter(Boolean).join(" · "));
     const unlisted = candidates.length - MOST_LISTED;
-    setText("more", unlisted > 0 ? `${number(unlisted)} more are on the map.` : "");
-    byId("legend").replaceChildren(
+    const drawn = unlisted > 0 ? `${number(unlisted)} more are on the map.` : "";
+    setText("more", this.isShaded ? "The map is shaded by the chance of a match. Zoom in to see each sensor." : drawn);
+    const labels = [
       legendEntry("verified-match", counts.verified_match),
       legendEntry("predicted-match", counts.predicted_match),
       legendEntry("unchecked", counts.unchecked),
       element("li", {}, `${number(counts.rejected)} unlikely`),
-    );
+    ];
+    byId("legend").replaceChildren(...(this.isShaded ? shadingLegend() : labels));
     byId("sensors").ariaLabel = `Sensors, ${orderOf(candidates[0])}`;
     this.#renderList(candidates.slice(0, MOST_LISTED), onSensor);
   }

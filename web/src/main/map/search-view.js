@@ -2,11 +2,12 @@
 /** @import { Candidate, Kind } from "../client/types.js" */
 import { nowMs } from "../client/index.js";
 import { questionInAddress, remember } from "./address.js";
-import { byId, setText } from "./dom.js";
-import { CITY_PAGE, QueryForm } from "./query-form.js";
-import { firstPages, msUntilReadable } from "./requests.js";
+import { byId, element, setText } from "./dom.js";
+import { QueryForm } from "./query-form.js";
+import { msUntilReadable, search } from "./requests.js";
 import { Results, clearResults } from "./results.js";
 import { SensorMap } from "./sensor-map.js";
+import { extentOf } from "./shading.js";
 import { watchedAnswers } from "./watched.js";
 import { messageOf } from "./words.js";
 
@@ -26,6 +27,9 @@ export class SearchView {
   #question = "";
   #entered = "";
   #selectedId = "";
+  /** @type {{lat: number, lon: number} | undefined} Where the shading was clicked. */
+  #spot;
+  #fitsCity = false;
   #repeatTimer = 0;
   #tickTimer = 0;
 
@@ -36,7 +40,9 @@ export class SearchView {
   constructor(connection, kinds) {
     this.#connection = connection;
     this.#kinds = kinds;
-    this.#form = new QueryForm(kinds, (changed) => this.#ask(["radius", "lat", "lon", "mode"].includes(changed)));
+    this.#form = new QueryForm(kinds, (changed) =>
+      this.#ask(["radius", "lat", "lon", "mode"].includes(changed), changed === "query"),
+    );
     this.#map = new SensorMap(
       byId("map"),
       (sensor) => this.#select(sensor),
@@ -46,6 +52,7 @@ export class SearchView {
         this.#ask(shape !== this.#form.area().shape);
       },
       () => (this.#form.draws ? "always" : this.#form.area().shape === "circle" ? "beside-sensors" : "never"),
+      (place) => (place ? this.#selectSpot({ lat: place.lat, lon: place.lng }) : this.#render()),
     );
     document.addEventListener("visibilitychange", () => this.#render());
     addEventListener("hashchange", () => questionInAddress().size > 0 && this.#restore());
@@ -53,7 +60,7 @@ export class SearchView {
     byId("query").addEventListener("input", ({ target }) => {
       if (/** @type {HTMLInputElement} */ (target).type !== "number") return;
       // Typing the same number again makes no "change" event.
-      if (JSON.stringify(this.#form.save()) === this.#entered) this.#ask(false, !this.#form.verifies);
+      if (JSON.stringify(this.#form.save()) === this.#entered) this.#ask(false);
       else this.#stop("Press Search", "");
     });
   }
@@ -65,8 +72,8 @@ export class SearchView {
       return this.#stop("No answer", "The link has its search after “?”. It belongs after “#”.");
     }
     for (const kind of this.#kinds.toSorted((a, b) => Number(b.name === FIRST_KIND) - Number(a.name === FIRST_KIND))) {
-      const sample = { kind: kind.name, gte: kind.min, limit: 1000, wait_ms: 0, reject_below: 0 };
-      const { candidates } = await this.#connection.call((client) => client.search(sample));
+      const sample = { kind: kind.name, gte: kind.min, limit: 1000, reject_below: 0 };
+      const { candidates } = await this.#connection.call((client) => search(client, { ...sample, demand: "none" }));
       this.#form.choose(kind);
       if (candidates.length > 0) {
         this.#form.moveTo(midstOf(candidates));
@@ -82,25 +89,27 @@ export class SearchView {
     const problem = this.#form.restore(questionInAddress());
     if (problem) return this.#stop("No answer", problem);
     remember(this.#form.save(), "replace");
-    this.#ask(true, !this.#form.verifies);
+    this.#ask(true);
   }
 
   /**
    * @param {boolean} fit whether to bring the whole area into view
-   * @param {boolean} mayRead
+   * @param {boolean} isPressed whether Search was pressed. Nothing else starts a search that verifies.
    */
-  #ask(fit, mayRead = true) {
+  #ask(fit, isPressed = false) {
     this.#cancel();
     const problem = this.#form.problem();
     if (problem) return this.#withdraw("No answer", problem);
     remember(this.#form.save(), "push");
     this.#entered = JSON.stringify(this.#form.save());
     this.#map.showArea(this.#form.area());
-    if (fit) this.#map.fitArea();
+    const isCity = this.#form.area().shape === "city";
+    this.#fitsCity = fit && isCity;
+    if (fit && !isCity) this.#map.fitArea();
     if (this.#form.pointsLacking > 0)
       return this.#withdraw(`Add points on the map: at least ${this.#form.pointsLacking} more`, "");
     const query = this.#form.query();
-    if (!mayRead) return this.#withdraw("Press Search to read these sensors", "");
+    if (this.#form.verifies && !isPressed) return this.#withdraw("Press Search to read these sensors", "");
     if (JSON.stringify(query) !== this.#question) this.#withdraw("Searching…", "");
     this.#question = JSON.stringify(query);
     void (this.#form.watches ? this.#watch(this.#form.kind, query) : this.#search(this.#form.kind, query));
@@ -132,6 +141,8 @@ export class SearchView {
     clearResults(headline);
     setText("warning", warning);
     byId("results").ariaBusy = "false";
+    this.#spot = undefined;
+    this.#map.shading.clear();
     this.#map.showSensors([], []);
     this.#map.closePopup();
   }
@@ -143,26 +154,33 @@ export class SearchView {
   async #search(kind, query) {
     const { signal } = this.#searching;
     byId("results").ariaBusy = "true";
-    const isCity = this.#form.area().shape === "city";
-    let pages = 1;
+    const tileQuery = this.#form.tileQuery();
+    /** @type {import("./shading.js").Source} */
+    const tiles = (place, signal) => this.#connection.call((client) => client.tile(place, tileQuery, { signal }));
     try {
       const { askedMs, answer } = await this.#connection.call(
         async (client) => ({
           askedMs: nowMs(),
-          answer: await (isCity ? firstPages(client, query, signal) : client.search(query, { signal })),
+          answer: await search(client, query, signal),
         }),
         () => this.#withdraw("No answer", ""),
       );
+      const city = this.#fitsCity ? await extentOf(tiles, signal) : undefined;
       signal.throwIfAborted();
-      if (!this.#results && (isCity || query.mode === "top") && !this.#form.draws)
+      this.#fitsCity &&= !city;
+      if (city) this.#map.fitCity(city);
+      if (!this.#results && (query.mode === "top" || query.mode === "any") && !this.#form.draws)
         this.#map.fitSensors(answer.candidates);
-      pages = Math.max(1, Math.ceil(answer.candidates.length / CITY_PAGE));
-      this.#show(new Results(kind, query, answer, askedMs));
+      const results = new Results(kind, query, answer, askedMs);
+      const shaded = results.isShaded ? this.#map.shading.refresh(tiles) : this.#map.shading.clear();
+      this.#show(results);
+      await shaded;
+      signal.throwIfAborted();
     } catch (error) {
       if (signal.aborted) return;
       this.#withdraw("No answer", `The search failed: ${messageOf(error)}`);
     }
-    this.#repeatLater(() => void this.#search(kind, query), pages * REPEAT_MS);
+    this.#repeatLater(() => void this.#search(kind, query));
   }
 
   /**
@@ -191,7 +209,6 @@ export class SearchView {
   /** @param {Results} results */
   #show(results) {
     this.#results = results;
-    setText("warning", results.warning());
     byId("results").ariaBusy = "false";
     this.#render();
     if (this.#form.verifies) void this.#sayWhenToRetry(results);
@@ -203,11 +220,11 @@ export class SearchView {
     results.readableMs = nowMs() + waitMs;
   }
 
-  /** @param {() => void} search */
-  #repeatLater(search, afterMs = REPEAT_MS) {
+  /** @param {() => void} again */
+  #repeatLater(again) {
     if (!this.#form.repeats) return;
-    const due = () => (isOutOfSight() ? this.#repeatLater(search) : search());
-    this.#repeatTimer = window.setTimeout(due, afterMs);
+    const due = () => (isOutOfSight() ? this.#repeatLater(again) : again());
+    this.#repeatTimer = window.setTimeout(due, REPEAT_MS);
   }
 
   /** Runs each second for the ages, and at the moment that a verification runs out. */
@@ -218,15 +235,26 @@ export class SearchView {
     this.#tickTimer = window.setTimeout(() => this.#render(), Math.min(TICK_MS, results.expire()));
     const { candidates, missing } = results.answer;
     results.render((sensor) => this.#select(sensor));
-    this.#map.showSensors(candidates, missing);
+    const { failure } = this.#map.shading;
+    setText("warning", `${results.warning()} ${failure && `The red squares cannot be shaded: ${failure}.`}`.trim());
+    this.#map.showSensors(results.isShaded ? [] : candidates, missing);
     const selected = candidates.find(({ id }) => id === this.#selectedId);
+    const shade = this.#spot && this.#map.describeShading(this.#spot);
     if (selected) this.#map.setPopup(selected, results.describe(selected));
+    else if (this.#spot && shade) this.#map.setPopup(this.#spot, element("span", {}, shade));
     else this.#map.closePopup();
+  }
+
+  /** @param {{lat: number, lon: number}} spot */
+  #selectSpot(spot) {
+    [this.#selectedId, this.#spot] = ["", spot];
+    this.#render();
+    if (this.#map.describeShading(spot)) this.#map.openPopup(spot);
   }
 
   /** @param {Candidate} sensor */
   #select(sensor) {
-    this.#selectedId = sensor.id;
+    [this.#selectedId, this.#spot] = [sensor.id, undefined];
     this.#render();
     this.#map.openPopup(sensor);
     byId("map").scrollIntoView({ block: "nearest" });

@@ -1,12 +1,11 @@
 /** @import { QueryForm } from "./query-form.js" */
 /** @import { Answer, Candidate } from "../client/types.js" */
 import { element } from "./dom.js";
-import { drawDot, drawSymbol } from "./symbols.js";
+import { Shading } from "./shading.js";
+import { drawSymbol } from "./symbols.js";
 import { distance } from "./words.js";
 
 const REACH_PIXELS = 14;
-/** More sensors than this are drawn as plain dots. */
-const MOST_SYMBOLS = 5000;
 /** What a popup must leave free at the top of the map, with its own tip. */
 const LEGEND_PIXELS = 110;
 const METERS_PER_DEGREE = 111_195;
@@ -22,14 +21,16 @@ export class SensorMap {
   #bounds = L.latLng(0, 0).toBounds(1);
   /** @type {Candidate[]} */
   #sensors = [];
+  #frame = 0;
 
   /**
    * @param {HTMLElement} container
    * @param {(sensor: Candidate) => void} onSensor
    * @param {(place: L.LatLng, isCentre?: boolean) => void} onPlace
    * @param {() => "always" | "beside-sensors" | "never"} clickPicksPlace
+   * @param {(place?: L.LatLng) => void} onShading is called when the shading has changed, or with the place of a click on it
    */
-  constructor(container, onSensor, onPlace, clickPicksPlace) {
+  constructor(container, onSensor, onPlace, clickPicksPlace, onShading) {
     const map = L.map(container, {
       zoomAnimation: false,
       fadeAnimation: false,
@@ -38,6 +39,10 @@ export class SensorMap {
       worldCopyJump: true,
     });
     this.#map = map.setView([0, 0], 2);
+    this.shading = new Shading(map, () => {
+      cancelAnimationFrame(this.#frame);
+      this.#frame = requestAnimationFrame(() => onShading());
+    });
     map.attributionControl.setPrefix("Leaflet");
     // Streets show where a sensor is; the gain was not measured. Off, since the tiles come from the internet, whose
     // server sees where you look, and the demo's city is invented. Turn them on for a real city. See
@@ -58,6 +63,7 @@ export class SensorMap {
       else if (sensor) onSensor(sensor);
       else if (this.#popup.isOpen()) this.closePopup();
       else if (clickPicksPlace() === "beside-sensors") onPlace(latlng.wrap());
+      else if (this.shading.isOn) onShading(latlng);
     });
     // In town nearly every click hits a sensor, so its popup offers what a click beside it would do.
     const here = element("button", { type: "button" }, "Look around here");
@@ -109,6 +115,17 @@ export class SensorMap {
     this.#map.fitBounds(this.#bounds, { padding: [20, 36], animate: false });
   }
 
+  /** @param {L.LatLngBounds} bounds of the whole city */
+  fitCity(bounds) {
+    this.#bounds = bounds;
+    this.fitArea();
+  }
+
+  /** @param {{lat: number, lon: number}} place */
+  describeShading(place) {
+    return this.shading.describe(this.#pixelOf(place));
+  }
+
   /** @param {Candidate[]} sensors are brought into view, with the search's centre */
   fitSensors(sensors) {
     if (sensors.length === 0) return;
@@ -132,7 +149,7 @@ export class SensorMap {
 
   /**
    * Changes the popup, without opening it.
-   * @param {Candidate} sensor
+   * @param {{lat: number, lon: number}} sensor
    * @param {HTMLElement} content
    */
   setPopup(sensor, content) {
@@ -140,7 +157,7 @@ export class SensorMap {
     this.#popup.setLatLng(this.#placeOf(sensor));
   }
 
-  /** @param {Candidate} sensor is brought into view */
+  /** @param {{lat: number, lon: number}} sensor is brought into view */
   openPopup(sensor) {
     this.#popup.openOn(this.#map);
     const above = (this.#popup.getElement()?.offsetHeight ?? 0) + LEGEND_PIXELS;
@@ -152,12 +169,12 @@ export class SensorMap {
     this.#map.closePopup();
   }
 
-  /** @param {Candidate} sensor is put on the copy of the world that is in view, which matters at the antimeridian */
+  /** @param {{lat: number, lon: number}} sensor is put on the copy of the world that is in view, which matters at the antimeridian */
   #placeOf({ lat, lon }) {
     return L.latLng(lat, lon + 360 * Math.round((this.#map.getCenter().lng - lon) / 360));
   }
 
-  /** @param {Candidate} sensor */
+  /** @param {{lat: number, lon: number}} sensor */
   #pixelOf(sensor) {
     return this.#map.latLngToContainerPoint(this.#placeOf(sensor));
   }
@@ -178,13 +195,14 @@ export class SensorMap {
     const pen = this.#canvas.getContext("2d");
     if (!pen) return;
     pen.scale(devicePixelRatio, devicePixelRatio);
+    this.#map.getContainer().classList.toggle("shaded", this.shading.isOn);
+    this.shading.draw(pen);
     const roomPixels = Math.min(width, height) / Math.sqrt(this.#sensors.length + 1);
     const radius = Math.max(4, Math.min(9, roomPixels / 5));
-    const draw = this.#sensors.length > MOST_SYMBOLS ? drawDot : drawSymbol;
     // The rarer a label, the nearer the top.
     for (const label of ["predicted-match", "unchecked", "verified-match"]) {
       for (const sensor of this.#sensors) {
-        if (sensor.label === label) draw(pen, sensor, this.#pixelOf(sensor), radius);
+        if (sensor.label === label) drawSymbol(pen, sensor, this.#pixelOf(sensor), radius);
       }
     }
   }

@@ -27,15 +27,6 @@ export function drawSymbol(pen, { label, probability }, { x, y }, radius) {
   pen.restore();
 }
 
-/**
- * A symbol's colour alone, which is far quicker to draw.
- * @type {typeof drawSymbol}
- */
-export function drawDot(pen, { label }, { x, y }) {
-  pen.fillStyle = COLOURS[label];
-  pen.fillRect(x - 1.5, y - 1.5, 3, 3);
-}
-
 /** @param {Pick<Candidate, "label" | "probability">} sensor */
 export function symbol(sensor) {
   const canvas = element("canvas", { className: "symbol", width: 66, height: 66, ariaHidden: "true" });

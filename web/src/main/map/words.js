@@ -11,6 +11,7 @@ const REASONS = {
   "gateway-busy": "its gateway is busy",
   "no-reply": "it did not reply",
   "not-waited": "no fresh reading in time",
+  "not-asked": "this search reads no sensor",
   "not-worth-a-read": "not worth its battery",
   lapsed: "it matched when read, but that has lapsed",
   asleep: "it sleeps, and cannot be asked",
@@ -68,11 +69,11 @@ export function expectation({ expected, low, high }, { family, unit }) {
  * A sensor's last reading, its age, and why it is unchecked.
  * @param {Candidate} sensor
  * @param {Kind} kind
- * @param {{sentUnixMs: number, sinceMs: number, lapsed: boolean}} answer when it was sent, the longest ago that may be,
- *   and whether it had a reading that verified this sensor
+ * @param {{sentUnixMs: number, sinceMs: number, lapsed: boolean, reads: boolean}} answer when it was sent, the longest ago that may be,
+ *   whether it had a reading that verified this sensor, and whether it could cause reads
  */
 export function evidence({ reading, reason, probability, age_s, verified_until_ms }, kind, answer) {
-  const cause = reason && answer.lapsed ? "lapsed" : reason;
+  const cause = reason && answer.lapsed ? "lapsed" : reason === "not-waited" && !answer.reads ? "not-asked" : reason;
   const why = cause ? ` · ${REASONS[cause] ?? cause}` : "";
   if (!reading && age_s !== undefined)
     return `Forecast from a reading ${duration(1000 * age_s + answer.sinceMs)} old${why}`;
