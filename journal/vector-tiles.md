@@ -11,9 +11,9 @@ A trial of 0.4.0 drew a heat map of 300,000 bays with searches. That took 30 req
 | List the rows, and sum them in the route | Not built. A tile of the city would move 1.4 million rows of 64 bytes between servers. |
 | Keep totals for each cell up to date | Not built. A probability depends on the range and the time that are asked about, so there is nothing to keep. |
 | Forecast only a sample of each cell | Not built. It is the one way to bound the work, but counts would no longer be exact, or add up to those of a search. |
-| **A count whose shards add each sensor to a grid** | Chosen. A part is at most 31 kB. Failover, splits, moving sensors, fair queues and memory limits are those of any count. |
+| **A count whose shards add each sensor to a grid** | Chosen. Failover, splits, moving sensors, fair queues and memory limits are those of any count. |
 
-It is asked for by a bit of the projection, which already travels with every part. The grid finds a sensor's row by comparing its latitude with 32 edges, starting from the last sensor's row, so there is no logarithm for each sensor.
+It is asked for by a bit of the projection, which already travels with every part. The grid finds a sensor's row by comparing its latitude with the edges, starting from the last sensor's row, so there is no logarithm for each sensor.
 A sensor that is changing shards is in two parts for a moment. The count already finds those rows, and the grid takes them back too.
 
 Close up, the route makes a second, ordinary search, and builds the cells from its rows. So the two layers of a tile always agree, and the shards have no second form of a tile.
@@ -33,3 +33,18 @@ A tile on more than two shards is shared within an app for up to 8 s, and renewe
 - **A search of 5 km drew only its inner 1.5 km,** since the page took the first 5,000 rows. One rule replaces that and the city's five pages: an answer with more than one page is shaded.
 - **"Read now" spent budget before Search was pressed.** We could not make 0.4.0 do that by opening a link alone, but any click on the map or change of the form then did. Now only the button starts it.
 - **No demand by default** was first applied to every page. The demo then read nothing, since its page is its only app. So there is a tick box, which only the demo's link turns on.
+
+## Sharing one count between zooms
+
+The first design counted each tile by itself. It was timed in `harborline-peak` with 2 million sensors, beside its 3,000 queries a second, with 100 tiles a second at random zooms. Three servers, the field and the load shared 10 cores.
+
+| Zoom | Median, ms | p99, ms |
+|---|---|---|
+| 0 to 9 | 3.9 | 84 |
+| 10 to 12 | 5.8 | 64 |
+| 13 to 18 | 2.4 to 3.6 | 25 to 28 |
+
+That missed the aim of 50 ms. A city fits in one tile at each of the first nine zooms, so each of three servers counted all of it nine times over. Each of those was asked for seldom enough to have run out now and then, and a count of the city took 37 ms in the middle and up to 300.
+In its first 20 s, on cold servers with no forecast made yet, a tenth of the tiles failed and the rest took up to 6.7 s.
+
+So a count at zoom 0, 4 or 8 now has 256 by 256 cells, and the tiles of the next three zooms are cut from it. A row of that grid is made only when it gets a sensor. It costs this: a shard with no majority fails every wide tile that shares its count, and not only those over it.

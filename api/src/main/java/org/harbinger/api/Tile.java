@@ -5,11 +5,34 @@ public record Tile(int zoom, int x, int y) {
     /** Such a tile is under 10 m wide. */
     public static final int MOST_ZOOM = 22;
 
+    /** One count serves the tiles of so many zooms. */
+    private static final int ZOOMS_A_SOURCE = 4;
+
+    /** From here on a tile is under 10 km wide, and is counted by itself. */
+    private static final int LEAST_OWN_ZOOM = 12;
+
     public Tile {
         Refusal.require(zoom >= 0 && zoom <= MOST_ZOOM, "z", "must be from 0 to " + MOST_ZOOM);
         int last = (1 << zoom) - 1;
         Refusal.require(x >= 0 && x <= last, "x", "must be from 0 to " + last + " at this zoom");
         Refusal.require(y >= 0 && y <= last, "y", "must be from 0 to " + last + " at this zoom");
+    }
+
+    /** The tile whose {@link #box} this is. */
+    public static Tile of(Area.Box box) {
+        int tiles = (int) Math.round(360 / (box.east() - box.west()));
+        return new Tile(Integer.numberOfTrailingZeros(tiles), (int) Math.round((box.west() + 180) / 360 * tiles), (int)
+                Math.round(downOf(box.north()) * tiles));
+    }
+
+    /** The tile from whose count this one can be cut: the one round it at zoom 0, 4 or 8, or else itself. */
+    public Tile source() {
+        int depth = zoom < LEAST_OWN_ZOOM ? zoom % ZOOMS_A_SOURCE : 0;
+        return new Tile(zoom - depth, x >> depth, y >> depth);
+    }
+
+    int finerZoomsServed() {
+        return zoom < LEAST_OWN_ZOOM && zoom % ZOOMS_A_SOURCE == 0 ? ZOOMS_A_SOURCE - 1 : 0;
     }
 
     /** It lacks the edges that it shares with the tiles to its east and south, so that no sensor is in two. */

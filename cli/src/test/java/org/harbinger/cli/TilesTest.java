@@ -132,7 +132,7 @@ class TilesTest {
     }
 
     private static List<JsonNode> fromGdal(String tile, String layer) throws Exception {
-        String[] place = tile.split("[/.]");
+        String[] place = tile.split("[/.]", -1);
         ProcessBuilder gdal = new ProcessBuilder(
                         "ogr2ogr",
                         "-f",

@@ -1,21 +1,24 @@
 package org.harbinger.index.search;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Area;
 import org.harbinger.api.Query;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Rows;
+import org.harbinger.api.Tile;
 import org.harbinger.api.TileGrid;
 import org.harbinger.index.metadata.Topology;
 import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.Loop;
 
 /**
- * The coordinator's stage for a count with a {@link TileGrid}. It adds up the shards' grids, and lets an app's requests for one wide tile
- * share their work, since that visits every sensor under it. Thread-safe. See journal/vector-tiles.md.
+ * The coordinator's stage for a count with a {@link TileGrid}, which adds up the shards' grids. A count visits every sensor under its
+ * tile, so an app's wide tiles are cut from a few counts that they share. Thread-safe. See journal/vector-tiles.md.
  */
 final class TileGrids {
     /** With the 2 s for which a cache may keep it, no tile is over 10 s old. */
@@ -26,41 +29,66 @@ final class TileGrids {
     /** A tile on so few shards is quickly made, and there are too many such tiles to keep. */
     private static final int MOST_UNSHARED_SHARDS = 2;
 
-    /** The work waits in its app's line, so no other app may depend on it. A restore or a recovery ends the epoch. */
+    /** The work waits in its app's line, so no other app may depend on it. A forced recovery ends the epoch. */
     private record Key(String app, Query query, long epoch) {}
 
     private final SingleFlightCache<Key, Answer> shared;
 
     TileGrids(Clock clock, long mostBytes) {
-        shared = new SingleFlightCache<>(clock, RENEWAL_NANOS, LIFE_NANOS, mostBytes, _ -> TileGrid.HEAP_BYTES);
+        shared = new SingleFlightCache<>(
+                clock,
+                RENEWAL_NANOS,
+                LIFE_NANOS,
+                mostBytes,
+                count -> gridOf(count).heapBytes());
     }
 
+    /** {@code start} runs a count as any other query. */
     CompletableFuture<Answer> get(
-            Query query, String app, Topology metadata, Loop loop, Supplier<CompletableFuture<Answer>> start) {
-        if (Coordinator.rangesOf(query, metadata).size() <= MOST_UNSHARED_SHARDS) {
-            return start.get();
-        }
-        // An incomplete answer is a failure here, so that it is not kept and the next request tries again.
-        return shared.get(
-                new Key(app, query, metadata.epoch()), loop, () -> start.get().thenApply(TileGrids::whole));
+            Query query, String app, Topology metadata, Loop loop, Function<Query, CompletableFuture<Answer>> start) {
+        Query source = query.withArea(sourceArea(query));
+        CompletableFuture<Answer> count = Coordinator.rangesOf(query, metadata).size() <= MOST_UNSHARED_SHARDS
+                ? start.apply(query).thenApply(TileGrids::whole)
+                : shared.get(
+                        new Key(app, source, metadata.epoch()),
+                        loop,
+                        () -> start.apply(source).thenApply(TileGrids::whole));
+        return count.thenApply(found -> cut(found, tileOf(query)));
     }
 
-    private static Answer whole(Answer answer) {
-        if (!answer.complete()) {
+    /** The tiles that share a count must be sent to the same servers. */
+    static Area sourceArea(Query query) {
+        return tileOf(query).source().box();
+    }
+
+    /** An incomplete count is a failure, so that it is not kept and the next request tries again. */
+    private static Answer whole(Answer count) {
+        if (!count.complete()) {
             throw new Refusal(Refusal.Code.UNAVAILABLE, TileGrid.INCOMPLETE);
         }
-        return answer;
+        return count;
     }
 
+    private static Answer cut(Answer count, Tile tile) {
+        TileGrid grid = gridOf(count).cut(tile);
+        return new Answer(
+                        grid.counts(), grid.expectedMatches(), new Rows(0), true, List.of(), null, count.sentAtMillis())
+                .withKindMaxAgeSeconds(count.kindMaxAgeSeconds())
+                .withForecastFor(count.forecastForMillis())
+                .withExtras(count.extras().withGrid(grid));
+    }
+
+    private static TileGrid gridOf(Answer count) {
+        return Objects.requireNonNull(count.extras().grid());
+    }
+
+    private static Tile tileOf(Query query) {
+        return Tile.of((Area.Box) query.area());
+    }
+
+    /** For a shard to count in. */
     static TileGrid empty(Query query) {
-        return new TileGrid((Area.Box) query.area());
-    }
-
-    /** For an answer that another server made. */
-    static Answer addTo(Answer count, Query query, ByteString packed) {
-        return query.projection().hasGrid()
-                ? count.withExtras(count.extras().withGrid(empty(query).addPacked(packed.asReadOnlyByteBuffer())))
-                : count;
+        return TileGrid.toCount(tileOf(query));
     }
 
     static TileGrid sum(Query query, ScopeSnapshot snapshot) {
@@ -70,8 +98,16 @@ final class TileGrids {
                 .forEach(part -> grid.addPacked(part.remarks().getGrid().asReadOnlyByteBuffer()));
         Rows surplus = snapshot.surplus();
         for (int row = 0; row < surplus.size(); row++) {
-            grid.remove(surplus, row);
+            grid.remove(surplus.lat(row), surplus.lon(row), surplus.label(row), surplus.probability(row));
         }
         return grid;
+    }
+
+    /** For an answer that another server made. */
+    static Answer addTo(Answer count, Query query, ByteString packed) {
+        return query.projection().hasGrid()
+                ? count.withExtras(
+                        count.extras().withGrid(new TileGrid(tileOf(query)).addPacked(packed.asReadOnlyByteBuffer())))
+                : count;
     }
 }

@@ -55,7 +55,7 @@ class TileGridsTest {
         assertThat(cluster.search("s0", gridOf(TOWN)).counts())
                 .matches(all -> all.predictedMatch() > 0 && all.rejected() > 0 && all.unchecked() > 0);
         for (String server : cluster.running()) {
-            for (int zoom : new int[] {0, 8, 12, 22}) {
+            for (int zoom : new int[] {0, 3, 6, 8, 9, 11, 12, 22}) {
                 Sensor one = sensors.get(zoom);
                 cluster.runSeconds(8);
                 assertLikeItsRows(server, new Tile(zoom, column(one.lon(), zoom), row(one.lat(), zoom)));
@@ -112,6 +112,8 @@ class TileGridsTest {
         cluster.await(cluster.registry().put(TestCluster.sensor("new", new Random(2))));
 
         assertThat(cluster.search("s0", gridOf(TOWN)).counts().inScope()).isEqualTo(300);
+        assertThat(cluster.search("s0", gridOf(new Tile(9, 255, 170))).counts().inScope())
+                .isEqualTo(300);
         cluster.runSeconds(8);
         assertThat(cluster.search("s0", gridOf(TOWN)).counts().inScope()).isEqualTo(301);
 
@@ -140,6 +142,20 @@ class TileGridsTest {
                                 .inScope())
                         .sum())
                 .isEqualTo(sensors.size());
+    }
+
+    @Test
+    void aTileIsKnownByItsBox() {
+        Random random = new Random(1);
+        for (int zoom = 0; zoom <= Tile.MOST_ZOOM; zoom++) {
+            int last = (1 << zoom) - 1;
+            for (Tile tile : List.of(
+                    new Tile(zoom, 0, last),
+                    new Tile(zoom, last, 0),
+                    new Tile(zoom, random.nextInt(last + 1), random.nextInt(last + 1)))) {
+                assertThat(Tile.of(tile.box())).isEqualTo(tile);
+            }
+        }
     }
 
     private static int column(double lon, int zoom) {

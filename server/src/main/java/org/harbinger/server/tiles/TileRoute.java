@@ -69,7 +69,7 @@ public record TileRoute(SearchRoute.Index index) {
         if (inScope > 0 && inScope <= TileEncoder.MOST_SENSORS) {
             Answer listed = search(listing, request);
             if (listed.nextCursor() == null) {
-                return TileEncoder.encode(tile, new TileGrid(tile.box()).addAll(listed.rows()), listed.rows());
+                return TileEncoder.encode(tile, new TileGrid(tile).addAll(listed.rows()), listed.rows());
             }
         }
         return TileEncoder.encode(tile, Objects.requireNonNull(count.extras().grid()), new Rows(0));

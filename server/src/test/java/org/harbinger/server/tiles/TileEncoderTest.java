@@ -29,7 +29,7 @@ class TileEncoderTest {
                     n, box.south() + (row + 0.5) * step, box.west() + (n % TileGrid.SIDE + 0.5) * step, Double.NaN);
         }
 
-        assertThat(TileEncoder.encode(TILE, new TileGrid(box).addAll(rows), rows).length)
+        assertThat(TileEncoder.encode(TILE, new TileGrid(TILE).addAll(rows), rows).length)
                 .isBetween(150_000, 200_000);
     }
 
@@ -47,7 +47,7 @@ class TileEncoderTest {
                     .putInt(3 * many);
         }
 
-        assertThat(TileEncoder.encode(TILE, new TileGrid(TILE.box()).addPacked(cells.flip()), new Rows(0)).length)
+        assertThat(TileEncoder.encode(TILE, new TileGrid(TILE).addPacked(cells.flip()), new Rows(0)).length)
                 .isBetween(80_000, 200_000);
     }
 }
