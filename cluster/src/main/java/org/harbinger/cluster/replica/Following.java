@@ -93,7 +93,13 @@ final class Following {
         acceptedIndex = lastIndex;
         Accepted.Builder accepted =
                 Accepted.newBuilder().setLastIndex(lastIndex).setFlow(flow).setGated(!replica.gate.isOpen());
-        reply(leader, replica.envelope().setAccepted(accepted));
+        Envelope.Builder answer = replica.envelope().setAccepted(accepted);
+        if (flow == 0 && replica.store.isDurable() && replica.gate.isOpen()) {
+            // The leader holds nothing back for this answer.
+            replica.store.whenDurable(() -> replica.sendUnhurried(leader, answer));
+        } else {
+            reply(leader, answer);
+        }
     }
 
     /** MicroRaft's leader would walk back one entry at a time, so this says where the logs can match. */

@@ -18,6 +18,7 @@ import org.harbinger.cluster.wire.Checkpoint;
 import org.harbinger.cluster.wire.Envelope;
 import org.harbinger.cluster.wire.LogRecord;
 import org.harbinger.cluster.wire.Standing;
+import org.harbinger.runtime.Beat;
 import org.harbinger.runtime.Loop;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,6 +30,12 @@ final class ReplicaLane {
     static final long TICK_NANOS = Duration.ofMillis(200).toNanos();
     private static final int MAX_WAITERS = 16_384;
 
+    /**
+     * All leaders propose on the beat, and most of their entries have reached this server's log by this much later. Waiting for them
+     * takes two fifths off the cost of syncing: see journal/shared-beat.md.
+     */
+    private static final long GATHER_NANOS = Duration.ofMillis(3).toNanos();
+
     private record Waiter(long ticket, long order, Runnable task) {}
 
     final Loop loop;
@@ -36,6 +43,7 @@ final class ReplicaLane {
 
     private final LocalServer server;
     private final Outbox outbox;
+    private final Beat beat;
     private final Map<Long, Replica> directory;
     private final Map<Long, Replica> replicas = new LinkedHashMap<>();
     private final Queue<Waiter> waiters =
@@ -58,6 +66,7 @@ final class ReplicaLane {
         this.lastTickNanos = server.nowNanos();
         this.random = server.host().newRandom();
         this.outbox = new Outbox(loop, server.rpc(), Services.BATCH);
+        this.beat = new Beat(server.host().clock());
         // Servers that start together would otherwise time out together, and split every vote.
         loop.schedule(random.nextLong(TICK_NANOS), this::onTick);
     }
@@ -258,16 +267,28 @@ final class ReplicaLane {
         outbox.add(toServer, envelope);
     }
 
-    /** Adds a record to the log and gives its ticket. All the records of one turn of the loop share an fsync. */
+    /** See {@link Outbox#addUnhurried}. */
+    void sendUnhurried(String toServer, Envelope envelope) {
+        outbox.addUnhurried(toServer, envelope);
+    }
+
+    /** Adds a record to the log and gives its ticket. The records of one turn of the loop share an fsync, and so do those of a beat. */
     long append(LogRecord record) {
         if (!logFlushDue) {
             logFlushDue = true;
-            loop.execute(() -> {
-                logFlushDue = false;
-                server.log().flush();
-            });
+            long waitNanos = GATHER_NANOS - beat.sinceLastNanos();
+            if (waitNanos > 0) {
+                loop.schedule(waitNanos, this::flushLog);
+            } else {
+                loop.execute(this::flushLog);
+            }
         }
         return server.log().append(record);
+    }
+
+    private void flushLog() {
+        logFlushDue = false;
+        server.log().flush();
     }
 
     boolean isSnapshotting() {

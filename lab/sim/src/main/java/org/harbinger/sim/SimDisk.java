@@ -35,6 +35,7 @@ public final class SimDisk {
     private long nameChanges;
     private long maxSyncNanos = USUAL_SYNC.toNanos();
     private Predicate<String> full = _ -> false;
+    private long syncs;
     private boolean failingSyncs;
     private boolean hung;
     private final ArrayDeque<Runnable> heldSyncs = new ArrayDeque<>();
@@ -147,7 +148,13 @@ public final class SimDisk {
         return failingSyncs;
     }
 
+    /** How many syncs have begun. */
+    public long syncs() {
+        return syncs;
+    }
+
     long drawSyncNanos() {
+        syncs++;
         return random.nextLong(maxSyncNanos / 2, maxSyncNanos + 1);
     }
 

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
 import org.harbinger.runtime.Receiver;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,7 @@ public final class SimNetwork {
     private final Map<String, SimEndpoint> listeners = new HashMap<>();
 
     private NetworkConditions usualConditions = NetworkConditions.CALM;
+    private BiConsumer<Machine, Machine> tap = (_, _) -> {};
     private int nextFreePort = 40_000;
     private long fingerprint;
     private double packetLoss;
@@ -100,6 +102,11 @@ public final class SimNetwork {
         usualConditions = NetworkConditions.CALM;
     }
 
+    /** Tells {@code listener} the sender and the recipient of every frame from now on. */
+    public void tap(BiConsumer<Machine, Machine> listener) {
+        tap = listener;
+    }
+
     public long bytesSent() {
         return bytesSent;
     }
@@ -138,6 +145,7 @@ public final class SimNetwork {
     void carry(SimLink link, byte[] frame) {
         fingerprint = (fingerprint * 31 + simulation.nowNanos()) * 31 + Arrays.hashCode(frame);
         bytesSent += frame.length;
+        tap.accept(link.sender(), link.recipient());
         NetworkConditions conditions = conditionsOf(link.sender());
         if (!carries(link.sender(), link.recipient()) || happens(conditions.loss()) || overflows(link)) {
             return;
