@@ -189,7 +189,7 @@ public final class Machine {
         return id;
     }
 
-    Role role() {
+    public Role role() {
         return role;
     }
 
