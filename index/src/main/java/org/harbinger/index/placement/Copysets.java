@@ -26,10 +26,6 @@ final class Copysets {
         return List.copyOf(groupsByServer.getOrDefault(server, Map.of()).keySet());
     }
 
-    int countOf(String server) {
-        return groupsByServer.getOrDefault(server, Map.of()).size();
-    }
-
     /** Whether {@code server} is in a copyset with all of {@code others}. */
     boolean joins(String server, List<String> others) {
         return groupsByServer.getOrDefault(server, Map.of()).keySet().stream()

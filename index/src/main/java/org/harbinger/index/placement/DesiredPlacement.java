@@ -12,12 +12,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.harbinger.index.metadata.Settings;
-import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.metadata.wire.Entry;
 import org.harbinger.index.metadata.wire.GroupEntry;
 
 /**
- * Where groups should end up, once they have all their copies, are spread over zones and burden the servers evenly. That is worked out
+ * Where groups should end up, once they have all their copies, lie on their {@link Crews} and burden the servers evenly. That is worked out
  * in a draft with no limit on transfers, in which a replica may change places many times for free. The metadata then gets only the
  * difference, a few copies at a time, so each replica is copied once, straight to its last place.
  *
@@ -25,7 +24,7 @@ import org.harbinger.index.metadata.wire.GroupEntry;
  * For one thread at a time.
  */
 final class DesiredPlacement {
-    /** A group that has moved is not moved for its load again this soon, unless a new server joins. In a large cluster some server is always failing or returning, so that does not end the rest. */
+    /** A group that has moved while queries came is not moved for its load again this soon, unless a new server joins. In a large cluster some server is always failing or returning, so that does not end the rest. */
     static final long REST_NANOS = 300_000_000_000L;
 
     private static final int MOST_GROWN_IN_A_ROUND = 1_000;
@@ -40,7 +39,7 @@ final class DesiredPlacement {
     private Settings settings = Settings.DEFAULT;
 
     /** Improves the goals. Only with {@code evenOut} does it do more than add missing copies. */
-    void refine(PlacementDraft actual, boolean evenOut, long nowNanos) {
+    void refine(PlacementDraft actual, Crews crews, boolean evenOut, long nowNanos) {
         forgetWhatIsOutOfDate(actual, nowNanos);
         Predicate<GroupEntry> movable = group -> actual.isMovable(actual.group(group.getId()));
         if (!evenOut
@@ -53,13 +52,13 @@ final class DesiredPlacement {
         PlacementDraft desired = actual.withoutTransferLimit();
         goals.forEach((id, goal) -> desired.want(desired.group(id), goal.to));
         if (grow(desired, movable) && evenOut) {
-            desired.groups().forEach(group -> spreadOverZones(desired, group, movable));
-            // The metadata stays put, since every server would have to connect to its new leader.
-            new Moves(
-                            desired,
-                            movable.and(group ->
-                                    group.getId() != Topology.METADATA_GROUP && !movedNanos.containsKey(group.getId())))
-                    .evenOut();
+            Set<Long> onTeams =
+                    new Moves(desired, crews, movable.and(group -> !movedNanos.containsKey(group.getId()))).evenOut();
+            // That includes the metadata, which otherwise stays put, since every server would have to connect to its
+            // new leader.
+            desired.groups().stream()
+                    .filter(group -> !onTeams.contains(group.getId()))
+                    .forEach(group -> spreadOverZones(desired, group, movable));
         }
         for (Entry change : desired.changes()) {
             setGoal(actual.group(change.getGroup().getId()), change.getGroup().getWantedList());
@@ -75,6 +74,10 @@ final class DesiredPlacement {
                 }
             });
         }
+    }
+
+    boolean hasGoals() {
+        return !goals.isEmpty();
     }
 
     boolean isToMove(GroupEntry group) {
@@ -126,7 +129,7 @@ final class DesiredPlacement {
         } else if (actual.canCopy(group, newcomers) && newcomers.stream().noneMatch(actual::isInSlowStart)) {
             actual.want(group, next);
             setGoal(actual.group(group.getId()), to);
-            if (!growing) {
+            if (!growing && actual.hasQueries()) {
                 movedNanos.put(group.getId(), nowNanos);
             }
         }

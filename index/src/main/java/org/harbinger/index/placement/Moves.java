@@ -1,191 +1,144 @@
 package org.harbinger.index.placement;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
-import java.util.Deque;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
-import org.harbinger.cluster.Replicas;
+import java.util.stream.IntStream;
 import org.harbinger.index.metadata.wire.GroupEntry;
+import org.harbinger.index.placement.Shares.Team;
 
 /**
- * Evens out the burdens in a draft, by giving groups of the heaviest servers to the lightest. Every copy that a move makes must
- * narrow a gap by more than the tolerance, so the moves come to an end, and noise in the load causes none. Of such moves it prefers one
- * to a copyset that exists, then one that keeps neighbouring shards together, and then the one that evens out most. The shard's
- * neighbours then follow it for as long as that helps too.
+ * Puts each group of a draft on one of the {@link Crews}, and evens out their burdens. It divides the groups among the crews, and then
+ * each crew's among its teams, both times in {@link Runs} along the {@link Curve}. A group stays as it is while its crew lacks a
+ * server, or the heap for it.
  */
 final class Moves {
-    /** As a part of the average burden. */
-    static final double TOLERANCE = 0.1;
+    /** As a part of the average burden of a crew. */
+    private static final double CREW_TOLERANCE = 0.1;
 
-    /** Bounds the work of a round. The next one goes on from there. */
-    private static final int MAX_SEARCHES = 100;
-
-    /** If nothing suits a zone's few lightest servers, nothing suits the rest. */
-    private static final int MAX_MISSES = 3;
-
-    /** A search looks at the groups of this many servers in the target's zone, and of as many outside it. */
-    private static final int SOURCES = 6;
-
-    /**
-     * @param novelty 0 for a copyset in use, 1 for a new one of light servers, 2 for the old one with a server swapped
-     * @param seams how much further the group would be from its neighbours
-     * @param gain the fall in the sum of squared burdens, for each copy made
-     */
-    private record Move(
-            GroupEntry group, List<String> leaving, List<String> joining, int novelty, int seams, double gain) {
-        List<String> servers() {
-            List<String> servers = new ArrayList<>(group.getWantedList());
-            servers.removeAll(leaving);
-            servers.addAll(joining);
-            return servers;
-        }
-    }
-
-    private static final Comparator<Move> BEST_FIRST = Comparator.comparingInt(Move::novelty)
-            .thenComparingInt(Move::seams)
-            .thenComparing(Comparator.comparingDouble(Move::gain).reversed());
+    /** The same for a team. Each server is in several, so their differences mostly cancel. */
+    private static final double TEAM_TOLERANCE = 0.25;
 
     private final PlacementDraft layout;
-    private final Burdens burdens;
-    private final ServerChoice choice;
+    private final Crews crews;
     private final Predicate<GroupEntry> movable;
-    private final double tolerance;
+    private final Set<Long> onTeams = new HashSet<>();
 
-    Moves(PlacementDraft layout, Predicate<GroupEntry> movable) {
+    Moves(PlacementDraft layout, Crews crews, Predicate<GroupEntry> movable) {
         this.layout = layout;
-        this.burdens = layout.burdens();
-        this.choice = new ServerChoice(layout);
+        this.crews = crews;
         this.movable = movable;
-        this.tolerance = TOLERANCE * burdens.average();
     }
 
-    void evenOut() {
-        Set<String> missed = new HashSet<>();
-        Map<String, Integer> missesByZone = new HashMap<>();
-        for (int searches = 0; searches < MAX_SEARCHES + missed.size(); searches++) {
-            Optional<String> target = burdens.lightestFirst()
-                    .filter(server ->
-                            !missed.contains(server) && layout.headroom().isRoomy(server))
-                    .filter(server -> missesByZone.getOrDefault(layout.zoneOf(server), 0) < MAX_MISSES)
-                    .findFirst();
-            if (target.isEmpty()) {
-                return;
-            }
-            List<GroupEntry> offered = offeredTo(target.get());
-            List<GroupEntry> fitting = offered.stream()
-                    .filter(group -> layout.headroom().staysRoomy(group, target.get()))
-                    .toList();
-            bestTo(target.get(), fitting).ifPresentOrElse(this::makeWithNeighbours, () -> {
-                missed.add(target.get());
-                // A server whose heap is too small says nothing about the rest of its zone.
-                missesByZone.merge(layout.zoneOf(target.get()), fitting.size() == offered.size() ? 1 : 0, Integer::sum);
-            });
-        }
+    /** Gives the groups that are then on a team. */
+    Set<Long> evenOut() {
+        divideAmongCrews(Curve.shardsOf(layout));
+        divideAmongCrews(layout.groups().stream()
+                .filter(GroupEntry::hasDirectoryPartition)
+                .toList());
+        return onTeams;
     }
 
-    private List<GroupEntry> offeredTo(String target) {
-        Map<Long, GroupEntry> offered = new LinkedHashMap<>();
-        String zone = layout.zoneOf(target);
-        for (boolean sameZone : List.of(true, false)) {
-            burdens.heaviestFirst()
-                    .takeWhile(source -> spare(source, target, PlacementDraft.EMPTY_WEIGHT) > tolerance)
-                    .filter(source -> layout.zoneOf(source).equals(zone) == sameZone)
-                    .map(source -> burdens.groupsOn(source).stream()
-                            .filter(group -> spare(source, target, layout.weight(group)) > tolerance)
-                            .filter(group -> !group.getWantedList().contains(target) && movable.test(group))
-                            .toList())
-                    .filter(groups -> !groups.isEmpty())
-                    .limit(SOURCES)
-                    .forEach(groups -> groups.forEach(group -> offered.put(group.getId(), group)));
-        }
-        return List.copyOf(offered.values());
-    }
-
-    private Optional<Move> bestTo(String target, List<GroupEntry> groups) {
+    private void divideAmongCrews(List<GroupEntry> groups) {
         if (groups.isEmpty()) {
-            return Optional.empty();
+            return;
         }
-        List<List<String>> inUse = choice.usableCopysetsOf(target);
-        List<String> fresh = choice.newCopyset(target, Replicas.LARGEST_SIZE);
-        List<Move> moves = new ArrayList<>();
-        for (GroupEntry group : groups) {
-            inUse.forEach(copyset -> consider(group, copyset, 0).ifPresent(moves::add));
-            consider(group, fresh.subList(0, Math.min(fresh.size(), group.getWantedCount())), 1)
-                    .ifPresent(moves::add);
-            for (int i = 0; i < group.getWantedCount(); i++) {
-                List<String> swapped = new ArrayList<>(group.getWantedList());
-                swapped.set(i, target);
-                consider(group, swapped, 2).ifPresent(moves::add);
-            }
+        int copies = layout.policy().votersOf(groups.getFirst());
+        List<List<Team>> teams = IntStream.range(0, crews.count())
+                .mapToObj(crew -> distinctSets(crews.teams(crew, copies, layout)))
+                .toList();
+        int[] homes = new int[groups.size()];
+        Arrays.setAll(homes, item -> crews.nearest(groups.get(item).getWantedList(), item == 0 ? 0 : homes[item - 1]));
+        Runs runs = divide(
+                groups,
+                homes,
+                crews.capacities(),
+                CREW_TOLERANCE,
+                (item, crew) -> teams.get(crew).stream()
+                        .mapToInt(team -> copiesFor(groups.get(item), team))
+                        .min()
+                        .orElse(Runs.BARRED));
+        Map<Integer, List<GroupEntry>> byCrew = new LinkedHashMap<>();
+        for (int item = 0; item < groups.size(); item++) {
+            byCrew.computeIfAbsent(runs.binOf(item), _ -> new ArrayList<>()).add(groups.get(item));
         }
-        return moves.stream().min(BEST_FIRST);
+        byCrew.forEach((crew, its) -> divideAmongTeams(its, teams.get(crew)));
     }
 
-    private void makeWithNeighbours(Move first) {
-        layout.want(first.group, first.servers());
-        Deque<GroupEntry> ends = new ArrayDeque<>(List.of(first.group));
-        while (!ends.isEmpty()) {
-            for (GroupEntry next : layout.neighbours(ends.pop())) {
-                if (next.getWantedList().containsAll(first.group.getWantedList()) && movable.test(next)) {
-                    consider(next, first.servers(), 0)
-                            .filter(this::stopsAtTheAverage)
-                            .ifPresent(move -> {
-                                layout.want(next, move.servers());
-                                ends.push(next);
-                            });
+    private void divideAmongTeams(List<GroupEntry> groups, List<Team> teams) {
+        if (teams.isEmpty()) {
+            return;
+        }
+        int[] nearest = new int[groups.size()];
+        Arrays.setAll(
+                nearest,
+                item -> Collections.min(
+                        IntStream.range(0, teams.size()).boxed().toList(),
+                        Comparator.<Integer>comparingInt(team -> copiesFor(groups.get(item), teams.get(team)))
+                                .thenComparingInt(team -> lacking(groups.get(item), teams.get(team))
+                                        .size())
+                                .thenComparing(team -> item == 0 || team != nearest[item - 1])));
+        Runs runs = divide(
+                groups,
+                nearest,
+                teams.stream().mapToDouble(Team::share).toArray(),
+                TEAM_TOLERANCE,
+                (item, team) -> copiesFor(groups.get(item), teams.get(team)));
+        for (int item = 0; item < groups.size(); item++) {
+            GroupEntry group = groups.get(item);
+            Team team = teams.get(runs.binOf(item));
+            int copies = copiesFor(group, team);
+            if (copies != Runs.BARRED) {
+                onTeams.add(group.getId());
+                if (copies > 0) {
+                    layout.want(group, team.servers());
                 }
             }
         }
     }
 
-    /** A server that went past the average would need more moves to come back to it. */
-    private boolean stopsAtTheAverage(Move move) {
-        double half = layout.weight(move.group) / 2;
-        return move.joining.stream().allMatch(server -> burdens.with(server, half) <= burdens.average())
-                && move.leaving.stream().allMatch(server -> burdens.with(server, -half) >= burdens.average());
+    private Runs divide(List<GroupEntry> groups, int[] bins, double[] capacities, double tolerance, Runs.Costs costs) {
+        double[] weights = groups.stream().mapToDouble(layout::weight).toArray();
+        Runs runs = new Runs(weights, bins, capacities, tolerance, costs);
+        if (groups.getFirst().hasShard()) {
+            runs.tidyAndEvenOut();
+        } else {
+            runs.evenOut();
+        }
+        return runs;
     }
 
-    private Optional<Move> consider(GroupEntry group, List<String> copyset, int novelty) {
-        List<String> now = group.getWantedList();
-        List<String> leaving = lightestFirst(now, copyset);
-        List<String> joining = lightestFirst(copyset, now);
-        if (leaving.size() != joining.size() || leaving.isEmpty()) {
-            return Optional.empty();
-        }
-        double weight = layout.weight(group);
-        double gain = 0;
-        for (int i = 0; i < joining.size(); i++) {
-            double spare = spare(leaving.get(i), joining.get(i), weight);
-            if (spare <= tolerance || !layout.headroom().staysRoomy(group, joining.get(i))) {
-                return Optional.empty();
-            }
-            gain += weight * spare / joining.size();
-        }
-        if (layout.zoneSharing(copyset) > layout.zoneSharing(now)) {
-            return Optional.empty();
-        }
-        List<GroupEntry> neighbours = layout.neighbours(group);
-        int seams = PlacementDraft.seams(neighbours, copyset) - PlacementDraft.seams(neighbours, now);
-        return Optional.of(new Move(group, leaving, joining, novelty, seams, gain));
+    private int copiesFor(GroupEntry group, Team team) {
+        List<String> newcomers = lacking(group, team);
+        boolean possible = group.getWantedCount() == team.servers().size()
+                && (newcomers.isEmpty() || movable.test(group))
+                && layout.available().containsAll(newcomers)
+                && newcomers.stream().allMatch(server -> layout.headroom().staysRoomy(group, server));
+        return possible ? newcomers.size() : Runs.BARRED;
     }
 
-    /** How much lighter {@code target} would be with this weight than {@code source} is now. */
-    private double spare(String source, String target, double weight) {
-        return burdens.of(source) - burdens.with(target, weight);
+    private static List<String> lacking(GroupEntry group, Team team) {
+        List<String> newcomers = new ArrayList<>(team.servers());
+        newcomers.removeAll(group.getWantedList());
+        return newcomers;
     }
 
-    private List<String> lightestFirst(List<String> servers, List<String> except) {
-        List<String> rest = new ArrayList<>(servers);
-        rest.removeAll(except);
-        rest.sort(Comparator.comparingDouble(burdens::of));
-        return rest;
+    /** Which of its servers leads a group is left to {@link Leaders}. */
+    private static List<Team> distinctSets(List<Team> teams) {
+        Map<Set<String>, Team> sets = new LinkedHashMap<>();
+        for (Team team : teams) {
+            sets.merge(
+                    Set.copyOf(team.servers()),
+                    team,
+                    (first, more) -> new Team(first.servers(), first.share() + more.share()));
+        }
+        return List.copyOf(sets.values());
     }
 }

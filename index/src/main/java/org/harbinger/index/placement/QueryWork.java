@@ -10,7 +10,7 @@ import java.util.function.ToDoubleFunction;
  */
 final class QueryWork {
     /** Below this a shard's queries are noise, and should move nothing. */
-    private static final double NOTICEABLE_QUERIES_PER_SECOND = 20;
+    static final double NOTICEABLE_QUERIES_PER_SECOND = 20;
 
     private static final List<ToDoubleFunction<GroupLoad>> MEASURES =
             List.of(GroupLoad::queriesPerSecond, GroupLoad::cores, GroupLoad::bytesPerSecond);

@@ -5,19 +5,18 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.harbinger.index.metadata.wire.GroupEntry;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Picks the servers for a new group or a new copy. Zones come first, then room in the heap, then {@link Copysets} and neighbouring
+ * Picks the servers for a new group or a new copy. A new group goes to one of the {@link Crews}. For a copy, zones come first, then room in the heap, then {@link Copysets} and neighbouring
  * shards, and then the lightest burden. Only a short list of servers is compared, so a choice costs about the same in any cluster.
  */
 final class ServerChoice {
-    /** With two, at least four servers share the work of one that fails. */
-    private static final int COPYSETS_A_SERVER = 2;
-
     /** How far above the average a server may go for the sake of a copyset or of neighbours. */
     private static final double SLACK = 0.15;
 
@@ -62,32 +61,68 @@ final class ServerChoice {
                         .thenComparingDouble(burdens::of));
     }
 
-    /** The servers for a new group. Half of a shard stays with the other half, if there is room. */
-    List<String> founders(@Nullable GroupEntry parent, int size) {
-        return parent != null && canGrow(parent.getWantedList(), size) ? parent.getWantedList() : lightestCopyset(size);
+    /**
+     * The servers for a new group. Half of a shard stays with the other half, if there is room.
+     *
+     * @param place for an empty shard of a bulk load, the part of the load that lies before its middle. All kinds of an area then begin in one
+     *     crew, and need not be moved once they are full.
+     */
+    List<String> founders(@Nullable GroupEntry parent, OptionalDouble place, int size) {
+        if (place.isEmpty() && parent != null && canGrow(parent.getWantedList(), size)) {
+            return besideParent(parent.getWantedList());
+        }
+        Crews crews = layout.crews();
+        return place.stream()
+                .mapToObj(part -> crews.teamAt(part, size, layout))
+                .flatMap(Optional::stream)
+                .filter(this::areRoomy)
+                .findFirst()
+                .or(() -> lightestTeam(crews, size))
+                .orElseGet(() -> lightestApart(size));
     }
 
-    List<List<String>> usableCopysetsOf(String server) {
-        return layout.copysets().of(server).stream()
-                .filter(layout.available()::containsAll)
-                .toList();
+    /** The parent's servers, unless another server of their crew is left with much less than they have. */
+    private List<String> besideParent(List<String> servers) {
+        Crews crews = layout.crews();
+        int crew = crews.nearest(servers, 0);
+        double least = (1 - SLACK) * burdenOf(servers) - 1;
+        return crews.members(crew).stream().anyMatch(server -> !servers.contains(server) && burdens.of(server) < least)
+                ? lightestTeamOf(crew, servers.size()).orElse(servers)
+                : servers;
     }
 
-    /** A server and the light ones that best suit it: in other zones, in few copysets, and new to each other. */
-    List<String> newCopyset(String first, int size) {
-        Copysets copysets = layout.copysets();
-        List<String> servers = new ArrayList<>(List.of(first));
-        while (servers.size() < Math.min(size, layout.available().size())) {
+    private Optional<List<String>> lightestTeamOf(int crew, int size) {
+        return layout.crews().teams(crew, size, layout).stream()
+                .map(Shares.Team::servers)
+                .filter(this::areRoomy)
+                .min(Comparator.comparingDouble(this::burdenOf));
+    }
+
+    private Optional<List<String>> lightestTeam(Crews crews, int size) {
+        return IntStream.range(0, crews.count())
+                .boxed()
+                .sorted(Comparator.comparingDouble(crew -> burdenOf(crews.members(crew))))
+                .flatMap(crew -> lightestTeamOf(crew, size).stream())
+                .findFirst();
+    }
+
+    private double burdenOf(List<String> servers) {
+        return servers.stream().mapToDouble(burdens::of).average().orElse(0);
+    }
+
+    private boolean areRoomy(List<String> servers) {
+        return layout.available().containsAll(servers) && servers.stream().allMatch(layout.headroom()::isRoomy);
+    }
+
+    /** For when every crew lacks a server, or heap. */
+    private List<String> lightestApart(int size) {
+        List<String> servers = new ArrayList<>();
+        while (servers.size() < size) {
             servers.add(Collections.min(
                     lightestApartFrom(servers, _ -> true),
-                    preferenceBeside(servers)
-                            .thenComparing(candidate -> !hasSlack(candidate))
-                            .thenComparing(candidate -> copysets.countOf(candidate) >= COPYSETS_A_SERVER)
-                            .thenComparing(candidate ->
-                                    servers.stream().anyMatch(server -> copysets.joins(candidate, List.of(server))))
-                            .thenComparingDouble(burdens::of)));
+                    preferenceBeside(servers).thenComparingDouble(burdens::of)));
         }
-        return servers;
+        return servers.subList(0, layout.policy().safePrefix(servers));
     }
 
     private Comparator<String> preferenceBeside(List<String> servers) {
@@ -105,22 +140,6 @@ final class ServerChoice {
                 .limit(SHORT_LIST)
                 .toList();
         return best.isEmpty() ? burdens.lightestFirst().filter(isCandidate).toList() : best;
-    }
-
-    private List<String> lightestCopyset(int size) {
-        String lightest = lightestApartFrom(List.of(), _ -> true).getFirst();
-        List<List<String>> inUse = usableCopysetsOf(lightest).stream()
-                .filter(copyset -> copyset.size() == size)
-                .toList();
-        List<String> fresh = newCopyset(lightest, size);
-        fresh.subList(layout.policy().safePrefix(fresh), size).clear();
-        return inUse.stream()
-                .filter(copyset -> inUse.size() >= COPYSETS_A_SERVER
-                        && layout.zoneSharing(copyset) <= layout.zoneSharing(fresh)
-                        && copyset.stream().allMatch(this::hasSlack))
-                .min(Comparator.comparingDouble(
-                        copyset -> copyset.stream().mapToDouble(burdens::of).sum()))
-                .orElse(fresh);
     }
 
     private boolean canGrow(List<String> copyset, int size) {

@@ -88,6 +88,18 @@ public final class VoterPolicy {
         return mostApart.subList(0, Math.min(count, mostApart.size()));
     }
 
+    /** How many of a group's voters one zone may have: less than half, or as few as the zones allow. */
+    int mostInAZone(int voters) {
+        List<String> best = mostApart(voters);
+        return Math.max(
+                (voters - 1) / 2,
+                1
+                        + best.stream()
+                                .mapToInt(server -> zones.beside(server, best))
+                                .max()
+                                .orElse(0));
+    }
+
     private int limitOf(GroupEntry group) {
         return group.hasShard() ? settings.replicas() : settings.metadataReplicas();
     }

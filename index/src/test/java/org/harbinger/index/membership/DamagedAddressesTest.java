@@ -14,16 +14,21 @@ import org.junit.jupiter.api.Test;
 class DamagedAddressesTest {
     private final TestCluster cluster = new TestCluster(1, 40);
     private List<Sensor> sensors;
+    private String damaged;
 
     @BeforeEach
     void damageOneFileOfOneServer() {
         sensors = cluster.register(2_000);
         cluster.runSeconds(40);
-        cluster.settle();
+        // There are fewer shards than servers, so not every server leads one.
+        damaged = cluster.settle().groups().getLast().leader();
+        assertThat(cluster.status().groups().getFirst().members())
+                .as("the metadata's servers")
+                .doesNotContain(damaged);
 
-        cluster.machine("s20").crash();
-        assertThat(cluster.machine("s20").disk().makeUnreadable("server")).contains("server");
-        cluster.start("s20");
+        cluster.machine(damaged).crash();
+        assertThat(cluster.machine(damaged).disk().makeUnreadable("server")).contains("server");
+        cluster.start(damaged);
         cluster.runSeconds(120);
         cluster.settle();
     }
@@ -33,7 +38,7 @@ class DamagedAddressesTest {
         long whole = sensors.stream()
                 .limit(100)
                 .map(sensor ->
-                        cluster.search("s20", TestCluster.verifying(sensor).withWaitMillis(0)))
+                        cluster.search(damaged, TestCluster.verifying(sensor).withWaitMillis(0)))
                 .filter(Answer::complete)
                 .count();
 
@@ -43,9 +48,9 @@ class DamagedAddressesTest {
     @Test
     void aGroupThatItLeadsGetsItsThirdCopyBack() {
         String follower = cluster.status().groups().stream()
-                .filter(group -> group.leader().equals("s20"))
+                .filter(group -> group.leader().equals(damaged))
                 .flatMap(group -> group.members().stream())
-                .filter(name -> !name.equals("s20"))
+                .filter(name -> !name.equals(damaged))
                 .findFirst()
                 .orElseThrow();
         cluster.machine(follower).crash();

@@ -32,9 +32,10 @@ final class ModelCity {
     private final int zones;
     private final List<double[]> places = new ArrayList<>();
     private final TreeMap<Long, Double> queriesByCell = new TreeMap<>();
-    private final Balancer balancer = new Balancer();
+    private Balancer balancer = new Balancer();
     private Topology topology = Topology.EMPTY;
     private long nowNanos;
+    private double noise;
 
     /** Replicas copied so far by moves, and rounds that changed something. */
     int copies;
@@ -63,6 +64,24 @@ final class ModelCity {
 
     void kill(String server) {
         write(List.of(Entries.of(topology.requireServer(server).withDown(true))));
+    }
+
+    void revive(String server) {
+        write(List.of(Entries.of(topology.requireServer(server).withDown(false))));
+    }
+
+    void drain(String server) {
+        write(List.of(Entries.of(topology.requireServer(server).withDraining(true))));
+    }
+
+    /** As when another server comes to lead the metadata. */
+    void forgetPlans() {
+        balancer = new Balancer();
+    }
+
+    /** From now on each round sees each shard's queries off by up to this part. */
+    void addNoise(double part) {
+        noise = part;
     }
 
     /** Registers sensors in fifty batches, in random order or from one side of the city to the other. */
@@ -206,6 +225,7 @@ final class ModelCity {
                     .toList();
             Map<Long, Double> points = pointsOf(group);
             double queries = points.values().stream().mapToDouble(rate -> rate).sum();
+            queries *= noise == 0 ? 1 : 1 + random.nextDouble(-noise, noise);
             loads.put(
                     group.getId(),
                     new GroupLoad(
