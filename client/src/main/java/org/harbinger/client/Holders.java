@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Remembers which servers hold the sensors around each place lately asked about. Any server can answer, but one that
  * holds them need not fetch them from another. A wrong memory costs only that fetch, and is corrected by its reply.
+ * A cluster keeps all kinds of a region on the same servers, so a new place goes to the holders of the nearest known one.
  * Not thread-safe.
  */
 final class Holders {
@@ -20,6 +21,9 @@ final class Holders {
     private static final int FEW_SERVERS = 16;
     /** Squares of under a kilometre, well inside most shards. */
     private static final int SQUARES_PER_DEGREE = 128;
+
+    /** Each size of region is four times as wide as the last. */
+    private static final String[] REGION_NAMES = {"3 km", "14 km", "55 km"};
 
     /** A kind, and a square on the ground or the whole of it. */
     record Place(String kind, int row, int column) {
@@ -35,6 +39,11 @@ final class Holders {
 
         boolean isEverywhere() {
             return row == Integer.MIN_VALUE;
+        }
+
+        /** The region of this size, from 1 up, that has the square. It stands for every kind, under a name that no kind has. */
+        Place region(int size) {
+            return new Place(REGION_NAMES[size - 1], row >> (2 * size), column >> (2 * size));
         }
 
         private static int square(double degrees) {
@@ -65,6 +74,9 @@ final class Holders {
      */
     int[] of(@Nullable Place place) {
         int[] known = place == null ? null : byPlace.get(place);
+        for (int size = 1; known == null && place != null && size <= regionSizes(place); size++) {
+            known = byPlace.get(place.region(size));
+        }
         if (known != null && known.length > 0) {
             return known;
         }
@@ -73,15 +85,21 @@ final class Holders {
 
     /** Takes a reply's list of URLs. Only servers that the client was given are ever used. */
     void learn(Place place, String urls) {
-        byPlace.put(
-                place,
-                Arrays.stream(urls.split(" ", -1))
-                        .map(byOrigin::get)
-                        .filter(Objects::nonNull)
-                        .mapToInt(Integer::intValue)
-                        .toArray());
-        if (byPlace.size() > MOST_PLACES) {
+        int[] holders = Arrays.stream(urls.split(" ", -1))
+                .map(byOrigin::get)
+                .filter(Objects::nonNull)
+                .mapToInt(Integer::intValue)
+                .toArray();
+        byPlace.put(place, holders);
+        for (int size = 1; size <= regionSizes(place); size++) {
+            byPlace.put(place.region(size), holders);
+        }
+        while (byPlace.size() > MOST_PLACES) {
             byPlace.remove(byPlace.keySet().iterator().next());
         }
+    }
+
+    private static int regionSizes(Place place) {
+        return place.isEverywhere() ? 0 : REGION_NAMES.length;
     }
 }

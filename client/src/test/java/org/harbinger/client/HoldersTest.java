@@ -20,7 +20,23 @@ class HoldersTest {
         holders.learn(place, "http://stranger:1 http://b:1");
 
         assertThat(holders.of(place)).containsExactly(1);
-        assertThat(holders.of(new Holders.Place("parking-bay", 1, 2))).isEmpty();
+        assertThat(holders.of(new Holders.Place("bike-dock", 100, 2))).isEmpty();
+    }
+
+    @Test
+    void asksAboutANewPlaceWhereTheNearestKnownOneOfAnyKindIs() {
+        Holders holders = new Holders(List.of(URI.create("http://a:1"), URI.create("http://b:1")));
+        Holders.Place everywhere = new Holders.Place("bike-dock", Integer.MIN_VALUE, 0);
+
+        holders.learn(new Holders.Place("bike-dock", 1, 2), "http://a:1");
+        holders.learn(new Holders.Place("bike-dock", 40, 2), "http://b:1");
+        holders.learn(everywhere, "http://a:1");
+
+        assertThat(holders.of(new Holders.Place("parking-bay", 1, 2))).containsExactly(0);
+        assertThat(holders.of(new Holders.Place("bike-dock", 9, 9))).containsExactly(0);
+        assertThat(holders.of(new Holders.Place("bike-dock", 60, 60))).containsExactly(1);
+        assertThat(holders.of(new Holders.Place("parking-bay", Integer.MIN_VALUE, 0)))
+                .isEmpty();
     }
 
     @Test
