@@ -45,3 +45,5 @@ Registrations and sessions are in memory, so a restart leaves a device unread un
 
 A gateway with a list of 20,000 devices and 40,000 sensors was ready in 5 s, and used 70 MB of heap. 200 of Leshan's clients then registered. Two searches that were sent together verified all their 400 sensors in 0.8 s, with 217 contacts at the devices.
 That was on busy shared cores. No more than 200 devices were ever registered at once.
+
+In queue mode, with both sensors of a device registered as `on-wake`, searches called them `asleep` without waiting. The device was contacted once, 250 ms after it registered, and that verified both.

@@ -48,3 +48,13 @@ That missed the aim of 50 ms. A city fits in one tile at each of the first nine 
 In its first 20 s, on cold servers with no forecast made yet, a tenth of the tiles failed and the rest took up to 6.7 s.
 
 So a count at zoom 0, 4 or 8 now has 256 by 256 cells, and the tiles of the next three zooms are cut from it. A row of that grid is made only when it gets a sensor. It costs this: a shard with no majority fails every wide tile that shares its count, and not only those over it.
+
+With that, the p99 was 57 ms at zooms 0 to 9, 35 ms at 10 to 12, and under 18 ms beyond. The first tiles took up to 1.6 s, and none failed. The servers' collector and the pass over rows had changed between the two runs, so the gain is not this change's alone.
+The other queries' p99 without a wait was 6.8 ms in that run. It kept every promise, and failed the gate on the tails of air monitors, which we did not trace.
+
+**A renewal that came too late.** Shared counts had meanwhile learnt to be renewed as late as their duration allows, which for a tile was after about 7 of its 8 s. That suits callers who come many times a second. A map comes every 5 s, and so waited for every other count.
+Tiles now keep their renewal at 4 s. A test shows the fault, and the figures above are from before this fix.
+
+**Left.** A wide count runs on one loop, when a server holds every shard. Spreading its parts over the loops is the next step for a tile that nobody has asked for.
+
+**The page with 1.4 million bays** showed the city after 1.8 s, with 21 tiles. While it was dragged, the middle frame took 17 ms and the slowest 167 ms, without a graphics card. The lab's city has the same chances everywhere, so it is nearly of one colour from afar.

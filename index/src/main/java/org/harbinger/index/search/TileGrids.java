@@ -24,6 +24,7 @@ final class TileGrids {
     /** With the 2 s for which a cache may keep it, no tile is over 10 s old. */
     private static final long LIFE_NANOS = 8_000_000_000L;
 
+    /** A map that refreshes every 5 s then always finds a count that is ready. */
     private static final long RENEWAL_NANOS = 4_000_000_000L;
 
     /** A tile on so few shards is quickly made, and there are too many such tiles to keep. */
@@ -37,6 +38,7 @@ final class TileGrids {
     TileGrids(Clock clock, long mostBytes) {
         shared = new SingleFlightCache<>(
                 clock,
+                RENEWAL_NANOS,
                 RENEWAL_NANOS,
                 LIFE_NANOS,
                 mostBytes,

@@ -125,6 +125,22 @@ class TileGridsTest {
     }
 
     @Test
+    void aMapThatRefreshesEveryFiveSecondsGetsTheCountThatItsLastRequestBegan() {
+        cluster.register(300);
+        cluster.runSeconds(30);
+        cluster.settle();
+        cluster.search("s0", gridOf(TOWN));
+
+        for (int added = 0; added < 4; added++) {
+            cluster.runSeconds(1);
+            cluster.await(cluster.registry().put(TestCluster.sensor("new" + added, new Random(added))));
+            cluster.runSeconds(4);
+
+            assertThat(cluster.search("s0", gridOf(TOWN)).counts().inScope()).isEqualTo(300 + added);
+        }
+    }
+
+    @Test
     void aSensorOnAnEdgeIsInExactlyOneTile() {
         List<Sensor> sensors = new ArrayList<>();
         for (double lat : new double[] {0, new Tile(2, 0, 1).box().north(), 85}) {
