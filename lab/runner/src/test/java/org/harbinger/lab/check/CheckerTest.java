@@ -15,6 +15,7 @@ import org.harbinger.api.Label;
 import org.harbinger.api.LaterTime;
 import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
+import org.harbinger.api.Reach;
 import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
 import org.harbinger.lab.evidence.FaultLog;
@@ -402,6 +403,17 @@ class CheckerTest {
             }
             assertBroken(checker.promises().budget(), "d0 had 31 contacts");
         }
+
+        @Test
+        void holdsASensorToItsDailyLimitInAnyDay() {
+            Checker frugal = new Checker(
+                    new Roster(new Street(2)), new RecentContacts(11), faults, Kind.BUILT_IN, 0, SentUplinks.NONE);
+            long day = Duration.ofDays(1).toMillis();
+            for (long millis : new long[] {0, day / 2, day, day + day / 2 - 1}) {
+                frugal.contact(new LoggedContact(millis, 0, 0, millis + 1, Double.NaN, false));
+            }
+            assertBroken(frugal.promises().budget(), "d0 had 3 contacts in the day to " + (day + day / 2 - 1));
+        }
     }
 
     @Nested
@@ -425,6 +437,9 @@ class CheckerTest {
                     new Sensor("d0", "bike-dock", "g0", 1, 2, "", 0, 30, true),
                     new Sensor("d0", "bike-dock", "g0", 1, 2, "", 0, 30, false, true, false, Map.of()),
                     SAVED.withReports(true),
+                    SAVED.withHeartbeatSeconds(60),
+                    SAVED.withReach(Reach.ON_WAKE),
+                    SAVED.withReadsPerDay(5),
                     SAVED.withAttributes(Map.of("covered", "yes")));
             others.forEach(other -> checker.readBack(new ReadBack("d0", SAVED, other, 0, 0)));
             assertThat(checker.promises().durability().violations()).isEqualTo(others.size());

@@ -15,6 +15,21 @@ import org.harbinger.lab.traffic.PlannedQuery;
 public final class Street implements Sensors {
     public static final Range AT_LEAST_5 = Range.atLeast(5);
 
+    private final int readsPerDay;
+
+    public Street() {
+        this(0);
+    }
+
+    public Street(int readsPerDay) {
+        this.readsPerDay = readsPerDay;
+    }
+
+    @Override
+    public int readsPerDay(int sensor) {
+        return readsPerDay;
+    }
+
     /** One row of an answer. A {@code seq} of 0 means no reading. */
     public record Row(
             int sensor,

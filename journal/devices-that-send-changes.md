@@ -1,0 +1,39 @@
+# Devices that send every change
+
+**The problem.** A bay that sends each change faded into doubt like any other, so a plain store of last values answered better.
+Its silence is evidence, but only while somebody is listening. If the cluster is wrong about that, a whole street keeps sure labels that nothing supports.
+
+## How the cluster knows that a source is up and current
+
+- *Infer it from traffic.* A source with an hour's backlog is busy, and a small one is quiet while well. Rejected as the main test.
+- *A watermark in each shard's log.* It is exact, but costs an entry every few seconds for each source and shard, and a source does not know the shards.
+- *The source states it.* Built. Every 5 s it says that it has listened `since` one time, and that all it heard `through` another has been acknowledged.
+  The MQTT bridge takes `through` from the broker's last answer and its own oldest waiting reading, so a frozen broker and a backlog both hold it back.
+
+A statement is passed to every server and kept in memory only. So all that can go wrong with it ends in the same way: it grows 30 s old, and silence stops counting.
+Failovers and splits need nothing more, since acknowledged readings are in the log, and only a replica that is known to be current gives a sure label.
+
+What can lose an acknowledged reading is recorded in the log, as the loss of the flag `LISTENED`: a restore, a forced recovery, and a new place, gateway or heartbeat.
+Only a prompt push sets the flag again. A late one may be a replay of an old file. Any break in coverage likewise waits for each sensor's next push, however short it was.
+That wastes up to one heartbeat of certainty after a restart. Weighing a gap by its length would save that, but needs the history of gaps in every replica.
+
+A source can be connected and still hear nothing, when the network behind the broker is down. So traffic is kept as a second test:
+once more heartbeats in a row have failed than its loss explains, the leader logs that the gateway is deaf, and all its sensors must push again.
+
+## What silence is worth
+
+The odds of a change are the forecast's odds times the share of messages that are lost. The time after `through` counts as wholly unheard.
+The alternative was to slow the forecast's clock by the loss. That is more exact once the forecast has levelled off, but the curves are cached by age, and it would bypass them.
+
+Loss is the greater of the missed heartbeats and the unannounced changes. Heartbeats alone would miss a device that was registered wrongly and sends no changes, which is the likeliest mistake.
+A new gateway is taken to lose a quarter, so that it must earn its certainty.
+
+- A heartbeat stands in for the kind's `max_age_s`, but not for a search's own. `age_s` stays true.
+- A read makes up for one lost heartbeat. Otherwise 3% of the fleet would need a read every few minutes for an hour.
+- Neither pushes nor reads of such a sensor train the forecasts. Changes taken for samples [invert them](samples-or-changes.md), and its reads show only what was lost.
+
+## Wrong guesses that tests found
+
+- Setting a sensor's uplink schedule cleared its counts of lost messages.
+- A server with old metadata refused the first statement of a new gateway.
+- `status` said that the pushes of such sensors had stopped, because it expected them at even times.
