@@ -62,6 +62,19 @@ G1, with a goal that lets its young generation be as large as it may.
 
 Every JDK has G1, so Oracle's builds no longer need flags of their own. **The cost is a pause of tens of milliseconds every few seconds,** at any rate. We ran no heap over 4 GB.
 
+### Two flags that we first got wrong
+
+The table's G1 had a fixed young generation. With a goal of 50 ms in its place, we ran three servers of three cores and 3.5 GB past their capacity, on a busy machine, each with another age of promotion.
+
+| Promoted after | A young pause, ms | Survivors, MB | The old generation |
+|---|---|---|---|
+| **15 collections, the default** | 25 to 42 | 30 to 60 | Level, at about 1 GB |
+| 1, our first choice | 30 to 42 | 30 to 50 | Swung between 1.1 and 2.2 GB |
+| None | 34 to 46 | | Swung between 1.4 and 2.4 GB, with collections twice as often |
+
+- **Promoting early gains nothing.** We had thought that the same log entries were copied again and again. But the survivors do not add up from one collection to the next, so they are objects that live for a few seconds.
+- **G1 gave the heap back.** `InitialRAMPercentage` sets no least size, so the first marking shrank 3,500 MB to 350 to 700. The young generation then had half its room, and pauses of 175 to 411 ms came as the heap grew again into untouched memory. `MaxHeapFreeRatio=100` ends that.
+
 ## What a slow query waits for now
 
 Counters in the G1 servers, as shares of the no-wait queries:
@@ -74,6 +87,19 @@ Counters in the G1 servers, as shares of the no-wait queries:
 | Of the queries over 10 ms, those sent during their own server's pause | 53% | 35% | 22% |
 
 So leases and the state loop are not the limit. They become one once the cores are full: then up to a quarter of reads take a round, and `network` doubles its CPU, which keeps the cores full.
+
+## Floods of plain HTTP
+
+One cluster, on ZGC with less inlining, took 6 s at each rate from 12 threads with 18,000 connections. A request that found no free connection was not sent. Its capacity was about 42,000 a second.
+
+| Offered, a second | Whole, in each second | Refused | Not sent | The slowest 1% of refusals, from their planned time | After the surge |
+|--:|---|---|---|---|---|
+| 130,000 | 36,000 to 46,000 | 57,000 to 92,000 | Only in the first 2 s | 95 to 166 ms; 580 in the first second | 4% refused in the first second, then none |
+| 400,000 | 42,000 to 48,000 | 98,000 to 189,000 | 165,000 to 256,000 | 177 to 201 ms; 399 in the first second | 7%, then none |
+
+So the servers answer at their capacity, and what they cannot read waits in the sender. We did not time refusals from their reading, nor a sender that queues for its connections.
+**These servers still had [a cold one's patience](cold-starts.md#the-design) of 0.3 s.** With the usual 2.5 s, [an earlier run](forty-thousand.md#overload) had waits of 3 s. So that patience is what is left of the problem, and resting connections would add nothing.
+We kept it, because a flood behind a pool of connections looks like a herd behind a proxy until the herd ends, and a herd must be answered whole.
 
 ## Wrong guesses
 
