@@ -47,12 +47,24 @@ In the one of these whose seconds we kept, Parallel's, every failure came in the
 - **A server that skips its warm-up is ready only once its groups have leaders,** or after 10 s, since a group may have lost its majority. With another server silent, or already serving, it does not wait at all; the first version did, and failed `WarmUpGateTest`. Before, one run's first 4 s were nearly all incomplete answers behind a passing `/readyz`.
 - **For two minutes its queues take a line that has stood for 0.3 s for an overload,** where a warm server waits 2.5 s for a herd to end. An overloaded line already admits what it has lately been able to start, so the rate rises as the code gets faster, on any machine. A ramp by the clock would have needed a rate to start from.
   The cost is that a herd in those two minutes is partly refused, and so is a line that would have drained in a few seconds.
-- **The cache is the default.** It holds the classes and the methods' profiles, so the optimising compiler need not wait for slow code to count its calls. The Docker image has one, and a release's launcher makes one at its first start. `prepare` now rehearses 50,000 searches, not 8,000.
+- **The cache is the default.** It holds the classes and the methods' profiles, so the optimising compiler need not wait for slow code to count its calls. The Docker image has one, and the systemd unit makes one before its first start. `prepare` now rehearses 50,000 searches, not 8,000.
 
 | When to make the cache | Why not, or why |
 |---|---|
 | In the release | It fits only one build of the JDK. |
 | In the background, beside the first server | That takes a gigabyte which the machine was not sized for, and the kernel would kill the server for it. |
-| **Before the first start** | It costs that start about a minute, once for each install of Harbinger or Java. |
+| In the launcher, at a release's first start | Built (73177ca9), and taken out. It took 35 s on four idle cores and over 70 s on busy ones, so the tutorial's `harbinger create` gave up. |
+| **In the image, and before the unit's start** | `systemctl start` waits for it, once for each install of Harbinger or Java. Whoever starts servers by hand must still run `prepare`. |
+
+## One server, and a new cluster: the target is missed
+
+These had three cores and 3.5 GB a server, on a busy machine, with the final flags and the cache. One run each.
+
+| | Ready after | Then |
+|---|--:|---|
+| A new, empty server | 27 s | After the bulk load, 12,000 a second on three: 0.07% failed in the first 5 s, with a p99 of 580 ms. It was 12 ms after 10 s. |
+| A server restarted beside two others | 48 s | At 4,000 a second: 0.5% failed in the first second. The p99 was 660 to 900 ms for 3 s, and 45 ms over the next 7. |
+
+The target is 30 s, no refusal, and 50 ms from the first second. The compiler took up to 0.9 cores once real traffic came, so the sandbox leaves much to compile, or to compile again. We have not looked at which methods.
 
 We did not hold `/readyz` back for a rehearsal after a power cut. Behind a load balancer that would refuse everything for 15 s more, to spare a few seconds of refusing a part. So after a restart of all, a ready server can still refuse.

@@ -75,6 +75,12 @@ The table's G1 had a fixed young generation. With a goal of 50 ms in its place, 
 - **Promoting early gains nothing.** We had thought that the same log entries were copied again and again. But the survivors do not add up from one collection to the next, so they are objects that live for a few seconds.
 - **G1 gave the heap back.** `InitialRAMPercentage` sets no least size, so the first marking shrank 3,500 MB to 350 to 700. The young generation then had half its room, and pauses of 175 to 411 ms came as the heap grew again into untouched memory. `MaxHeapFreeRatio=100` ends that.
 
+With the final flags, on those three cores a server and a newer build, a bulk load of the city had no pause over 49 ms and no full collection. At 30,000 a second the p99 was 13 ms on 6.2 cores, with a pause of 30 to 50 ms about every 10 s.
+In spells of 15 to 20 s after that, slices of 0.1 ms for the query threads gave 23 ms, and the compiler and background work on idle cores gave 14. A last spell with the usual slices, in which snapshots were written, gave 274 ms; we did not trace it.
+That build had a bug in its scopes, which failed about one query in 12,000. **The final flags have not been timed on four cores, and the bounds at 85% of the cores are not shown.**
+
+**The kernel** took 29% of the query threads there. `send` was 16 points, of which 9 are the receiver's half of loopback, and `recv` was 2. We changed nothing in it or in HTTP.
+
 ## What a slow query waits for now
 
 Counters in the G1 servers, as shares of the no-wait queries:

@@ -52,20 +52,23 @@ class LauncherTest {
     }
 
     @Test
-    void aReleasePreparesItselfOnceForEachJar() throws IOException {
+    void aCacheIsMadeOnceForEachJarAndNeverByAServer() throws IOException {
         String calls = launch(
                 withJavaThat("echo cache > $output"),
-                "index; bin/harbinger index; touch -t 202001010000 lib/harbinger.jar; bin/harbinger index; ls lib | wc -l");
+                "index; h=bin/harbinger; $h prepare --once; $h prepare --once; $h index; touch -t 202001010000 lib/harbinger.jar;"
+                        + " $h index; $h prepare --once; ls lib | wc -l");
 
-        assertThat(calls.lines().filter(line -> !line.startsWith("Preparing")).map(String::strip))
-                .containsExactly("prepare", "index cache", "index cache", "prepare", "index cache", "2", "exit 0");
+        assertThat(calls.lines().map(String::strip))
+                .containsExactly("index", "prepare", "index cache", "index", "prepare", "2", "exit 0");
     }
 
     @Test
     void aFailedPreparationIsNeitherUsedNorRepeated() throws IOException {
-        String calls = launch(withJavaThat("echo half > $output; exit 3"), "index; bin/harbinger index");
+        String calls = launch(
+                withJavaThat("echo half > $output; exit 3"),
+                "prepare --once; bin/harbinger prepare --once; bin/harbinger index");
 
-        assertThat(calls.lines().skip(1)).containsExactly("prepare", "index", "index", "exit 0");
+        assertThat(calls.lines()).containsExactly("prepare", "index", "exit 0");
     }
 
     /** A stand-in that says its last argument, and what the cache that it was given holds. */

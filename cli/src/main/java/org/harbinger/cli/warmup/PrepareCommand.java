@@ -9,7 +9,7 @@ import picocli.CommandLine.Command;
         name = "prepare",
         description =
                 "Makes servers on this machine start faster, by saving what the JVM learns from a rehearsal in a file beside"
-                        + " the jar. A release's first server does that itself, if it may write there.",
+                        + " the jar. With --once it does nothing if that file is up to date.",
         footer = "  JAVA_OPTS=-Xmx8g harbinger prepare")
 public final class PrepareCommand implements Runnable {
     private static final int LIMIT_SECONDS = 60;
