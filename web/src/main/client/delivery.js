@@ -12,7 +12,7 @@ const MOST_SENSORS_A_WATCH = 10_000;
 export class Delivery {
   /** @type {Set<number>} */
   #underWay = new Set();
-  /** @type {Map<string, {reading: Reading, verified: boolean, kind: string, lat?: number, lon?: number, lastTicket: number}>} By sensor, in the order of `lastTicket`. */
+  /** @type {Map<string, {reading: Reading, verified: boolean, kind?: string, lat?: number, lon?: number, lastTicket: number}>} By sensor, in the order of `lastTicket`. */
   #shown = new Map();
   #lastTicket = 0;
   #forgottenThroughTicket = 0;
@@ -111,7 +111,7 @@ export class Delivery {
       });
     } else if (before.reading.seq > reading.seq) {
       const samePlace = lat !== undefined && lon !== undefined && before.lat === lat && before.lon === lon;
-      if (!samePlace || before.kind !== query.kind) return withholdReading(candidate);
+      if (!samePlace || query.kind === undefined || before.kind !== query.kind) return withholdReading(candidate);
       // A later reading that verified is younger, so it lasts at least as long. Any other may be a push.
       candidate.reading = { ...before.reading };
       if (!before.verified || !inRange(query, before.reading.value)) delete candidate.verified_until_ms;
@@ -196,6 +196,7 @@ function isPredicted({ confidence = DEFAULT_CONFIDENCE }, probability) {
  * @param {Query} query
  * @param {number} value
  */
-function inRange({ gte = -Infinity, gt = -Infinity, lte = Infinity, lt = Infinity }, value) {
-  return value >= gte && value > gt && value <= lte && value < lt;
+function inRange({ sensors, gte = -Infinity, gt = -Infinity, lte = Infinity, lt = Infinity }, value) {
+  // An end such as "@warning_m" is no number, so nothing is known to be inside it.
+  return !sensors && value >= +gte && value > +gt && value <= +lte && value < +lt;
 }

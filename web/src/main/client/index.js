@@ -174,8 +174,9 @@ function copyOf(query) {
 }
 
 /** @param {Query} query */
-function bodyOf({ intersects, buffer_m }) {
-  return intersects === undefined && buffer_m === undefined ? undefined : JSON.stringify({ intersects, buffer_m });
+function bodyOf({ sensors, intersects, buffer_m }) {
+  const body = JSON.stringify({ sensors, intersects, buffer_m });
+  return body === "{}" ? undefined : body;
 }
 
 /**
@@ -187,7 +188,7 @@ function pathOf(call, { where = {}, ...rest }) {
   const filters = Object.entries(where).some(([key, value]) => Array.isArray(value) || key.endsWith(".in"))
     ? [["where", JSON.stringify(where)]]
     : Object.entries(where).map(([key, value]) => [`where.${key}`, value]);
-  const others = Object.entries({ ...rest, intersects: undefined, buffer_m: undefined });
+  const others = Object.entries({ ...rest, sensors: undefined, intersects: undefined, buffer_m: undefined });
   return `/v1/${call}?${parameters([...others, ...filters])}`;
 }
 

@@ -1,6 +1,9 @@
 /** The parameters of `/v1/search`, under their own names. */
 export interface Query {
-  kind: string;
+  /** Required, unless there are `sensors`. */
+  kind?: string;
+  /** Up to 1,000 sensors of any kinds, in place of an area. One without a range or a time takes the query's. */
+  sensors?: ({ id: string } & Pick<Query, "gte" | "gt" | "lte" | "lt" | "in_s" | "at">)[];
   lat?: number;
   lon?: number;
   /** Metres, or text such as "2km". */
@@ -10,10 +13,11 @@ export interface Query {
   intersects?: object;
   /** How far from `intersects` a sensor may be. A line needs it. */
   buffer_m?: number;
-  gte?: number;
-  gt?: number;
-  lte?: number;
-  lt?: number;
+  /** Each end is a number, or names the attribute in which each sensor has its own, as in "@warning_m". */
+  gte?: number | `@${string}`;
+  gt?: number | `@${string}`;
+  lte?: number | `@${string}`;
+  lt?: number | `@${string}`;
   /** Asks about this many seconds later, up to 3,600. Nothing is then verified. */
   in_s?: number;
   /** Or about a time in the next hour. */
@@ -95,6 +99,8 @@ export interface Group
 export interface Answer {
   /** With mode "groups", in place of `candidates` and `rejected`. */
   groups?: Group[];
+  /** For a search with `sensors`: the ids that no sensor has. */
+  unknown?: string[];
   /** For a count with `at_least`. */
   probability?: number | null;
   candidates: Candidate[];

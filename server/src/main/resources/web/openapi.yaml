@@ -19,12 +19,12 @@ security: [{operator: []}]
 paths:
   /v1/search:
     parameters:
-      - {name: kind, in: query, required: true, example: bike-dock, schema: {type: string}, description: "Such as parking-bay, bike-dock, air-monitor or river-gauge"}
+      - {name: kind, in: query, example: bike-dock, schema: {type: string}, description: "Such as parking-bay, bike-dock, air-monitor or river-gauge. Only a search by id may leave it out."}
       - {name: lat, in: query, schema: {type: number, minimum: -90, maximum: 90}, description: "The circle's centre"}
       - {name: lon, in: query, schema: {type: number, minimum: -180, maximum: 180}, description: "The circle's centre"}
       - {name: radius, in: query, schema: {type: string}, description: "The circle's radius, as a great-circle distance. It is in metres, or has a unit, as in 500m or 2km."}
       - {name: bbox, in: query, schema: {type: string}, description: "A box in place of a circle, as west,south,east,north. If west is above east, it crosses the antimeridian."}
-      - {name: gte, in: query, example: 5, schema: {type: number}, description: "A match has at least this value"}
+      - {name: gte, in: query, example: 5, schema: {type: number}, description: "A match has at least this value. Written by hand, any of the four ends may be @KEY, for the number in each sensor's own attribute. A sensor without one is unchecked."}
       - {name: gt, in: query, schema: {type: number}, description: "A match is above this value"}
       - {name: lte, in: query, schema: {type: number}, description: "A match has at most this value"}
       - {name: lt, in: query, schema: {type: number}, description: "A match is below this value"}
@@ -70,10 +70,11 @@ paths:
     post:
       tags: [Search]
       operationId: searchShape
-      summary: Find sensors in a polygon, or along a route
+      summary: Find sensors in a polygon, along a route, or by id
       description: >-
         The same search, with its area in the body. It refuses `lat`, `lon`, `radius` and `bbox`.
         For a line, each row has `along_m` in place of `distance_m`, and `top` ranks by that. For polygons, `top` lists the likeliest.
+        With `sensors` in place of a shape, it lists those sensors of any kinds, each with its own range and time, and names the other ids in `unknown`.
         For the next page, post the same body to `next`. It changes nothing, and is safe to repeat.
       security: [{}, {key: []}, {operator: []}]
       requestBody:
@@ -100,7 +101,7 @@ paths:
       - {name: lon, in: query, schema: {type: number, minimum: -180, maximum: 180}, description: "The circle's centre"}
       - {name: radius, in: query, schema: {type: string}, description: "The circle's radius, as a great-circle distance. It is in metres, or has a unit, as in 500m or 2km."}
       - {name: bbox, in: query, schema: {type: string}, description: "A box in place of a circle, as west,south,east,north. If west is above east, it crosses the antimeridian."}
-      - {name: gte, in: query, example: 5, schema: {type: number}, description: "A match has at least this value"}
+      - {name: gte, in: query, example: 5, schema: {type: number}, description: "A match has at least this value. Written by hand, any of the four ends may be @KEY, for the number in each sensor's own attribute. A sensor without one is unchecked."}
       - {name: gt, in: query, schema: {type: number}, description: "A match is above this value"}
       - {name: lte, in: query, schema: {type: number}, description: "A match has at most this value"}
       - {name: lt, in: query, schema: {type: number}, description: "A match is below this value"}
@@ -935,8 +936,11 @@ components:
   schemas:
     SearchShape:
       type: object
-      required: [intersects]
+      if: {required: [sensors]}
+      then: {maxProperties: 1}
+      else: {required: [intersects]}
       properties:
+        sensors: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/AskedSensor"}, description: "In place of a shape, for a search by id. A watch does not take it."}
         intersects:
           type: object
           additionalProperties: true
@@ -965,9 +969,23 @@ components:
         next: {type: [string, "null"], description: "The next page's path and query"}
         counted_for_ms: {type: integer, description: "How long the verified matches in the counts last that no row gives a time for, counted from when the request reached the server. Absent if there are none."}
         warnings: {type: array, items: {type: string}, description: "On a first page, one for each attribute that the search names and no sensor of its kind in its area has"}
+        unknown: {type: array, items: {type: string}, description: "For a search by id: the ids that no sensor has"}
         page_rows: {type: integer, description: "On one page of several, how many rows it lists"}
         forecast_for: {type: string, format: date-time, description: "Only with in_s or at: the time that the probabilities are for. Every page has the first page's. Nothing is then verified."}
         sent_at: {type: string, format: date-time}
+    AskedSensor:
+      type: object
+      description: One sensor of a search by id. Without any end of a range it takes the address's range, and without a time the address's time.
+      required: [id]
+      additionalProperties: false
+      properties:
+        id: {type: string}
+        gte: {type: number, description: "Written by hand, any of the four ends may be a text such as @warning_m"}
+        gt: {type: number}
+        lte: {type: number}
+        lt: {type: number}
+        in_s: {type: number, minimum: 0, maximum: 3600}
+        at: {type: string, format: date-time}
     SensorGroup:
       type: object
       description: The sensors in scope that have one value of the group_by attribute

@@ -1,8 +1,10 @@
 package org.harbinger.api;
 
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param makesDemand false if it must cause no read, now or later. It then never waits.
  * @param groupBy in {@link Mode#GROUPS}, the attribute whose values are the groups
  * @param atLeast how many matches are enough, in a group or in the whole scope of a count; 0 if no such chance is asked for
+ * @param ownBounds the ends of the range that each sensor's attributes give. {@code range} must be open there.
+ * @param sensors unless it is empty, the whole scope. Each has its own range and time, and {@code kind} may be {@link #ANY_KIND}.
  */
 public record Query(
         String kind,
@@ -42,7 +46,9 @@ public record Query(
         Choices whereIn,
         boolean makesDemand,
         @Nullable String groupBy,
-        int atLeast) {
+        int atLeast,
+        OwnBounds ownBounds,
+        List<AskedSensor> sensors) {
     public static final int DEFAULT_WAIT_MILLIS = 1000;
     public static final int MAX_WAIT_MILLIS = 4000;
     public static final double DEFAULT_CONFIDENCE = 0.9;
@@ -50,6 +56,8 @@ public record Query(
     public static final int DEFAULT_TOP_LIMIT = 10;
     public static final int MAX_LIMIT = 10_000;
     public static final int MAX_AT_LEAST = 100_000_000;
+    public static final int MAX_SENSORS = 1_000;
+    public static final String ANY_KIND = "";
     public static final int MAX_ANY_LIMIT = 1_000;
     public static final double DEFAULT_ANY_SLACK_METERS = 25;
 
@@ -95,6 +103,16 @@ public record Query(
             // A group's best row may be a rejected one.
             projection = new Projection(projection.fieldBits(), true);
         }
+        ownBounds.requireOpenIn(range);
+        if (!sensors.isEmpty()) {
+            sensors = List.copyOf(sensors);
+            Refusal.require(area.isEverywhere(), "sensors", "cannot be used together with an area");
+            Refusal.require(mode == Mode.RELIABLE, "mode", "must be reliable for a search by id");
+            Refusal.require(
+                    cursor == null && limit == MAX_LIMIT, "sensors", "come on one page, so take no limit or cursor");
+            Refusal.require(where.isEmpty() && whereIn.isEmpty(), "where", "cannot be used together with sensors");
+            requireAskable(sensors, confidence);
+        }
         waitMillis = makesDemand ? waitMillis : 0;
     }
 
@@ -126,7 +144,60 @@ public record Query(
                 Choices.NONE,
                 true,
                 null,
-                0);
+                0,
+                OwnBounds.NONE,
+                List.of());
+    }
+
+    private static void requireAskable(List<AskedSensor> sensors, double confidence) {
+        Refusal.require(sensors.size() <= MAX_SENSORS, "sensors", "must hold at most 1000 sensors");
+        Set<String> ids = new HashSet<>();
+        for (AskedSensor sensor : sensors) {
+            if (!ids.add(sensor.id())) {
+                throw Refusal.invalid("sensors", "has the id '" + sensor.id() + "' twice");
+            }
+            Refusal.require(
+                    sensor.later() == null || confidence < 1,
+                    "confidence",
+                    "must be under 1 with in_s or at: no reading can verify a later time");
+        }
+    }
+
+    /** A search of some sensors of any kinds. The ids that no sensor has come back in {@link Extras#unknown}. */
+    public static Query byId(List<AskedSensor> sensors) {
+        return of(ANY_KIND, Area.EVERYWHERE, Range.UNBOUNDED, Mode.RELIABLE).withSensors(sensors);
+    }
+
+    /** Keeps to those of these sensors that are of its kind. */
+    public Query withSensors(List<AskedSensor> sensors) {
+        Refusal.require(!sensors.isEmpty(), "sensors", "must hold at least one sensor");
+        return with(draft -> draft.sensors = sensors);
+    }
+
+    /** For a search by id: the same search of an area, with one of its sensors' range and time. */
+    public Query about(AskedSensor sensor, String ownKind, Area around) {
+        return with(draft -> {
+            draft.sensors = List.of();
+            draft.kind = ownKind;
+            draft.area = around;
+            draft.range = sensor.range();
+            draft.ownBounds = sensor.ownBounds();
+            draft.later = sensor.later();
+        });
+    }
+
+    public Query withOwnBounds(OwnBounds ownBounds) {
+        return with(draft -> draft.ownBounds = ownBounds);
+    }
+
+    /** Whether every value matches. A server's own search of that sort only lists sensors, so it reads none, and is no demand. */
+    public boolean takesEveryValue() {
+        return ownBounds.isEmpty() && range.equals(Range.UNBOUNDED);
+    }
+
+    /** Whether {@link #range} is that of every sensor in scope. */
+    public boolean hasOneRange() {
+        return ownBounds.isEmpty() && sensors.isEmpty();
     }
 
     public static Query of(String kind, Area area, Range range, Mode mode) {
@@ -199,10 +270,14 @@ public record Query(
 
     /** The attributes that it names, each once. */
     public List<String> attributeKeys() {
-        if (where.isEmpty() && whereIn.isEmpty() && groupBy == null) {
+        if (where.isEmpty() && whereIn.isEmpty() && groupBy == null && ownBounds.isEmpty()) {
             return List.of();
         }
-        return Stream.of(where.keySet().stream(), whereIn.byKey().keySet().stream(), Stream.ofNullable(groupBy))
+        return Stream.of(
+                        where.keySet().stream(),
+                        whereIn.byKey().keySet().stream(),
+                        Stream.ofNullable(groupBy),
+                        ownBounds.keys())
                 .flatMap(keys -> keys)
                 .distinct()
                 .toList();
@@ -237,7 +312,9 @@ public record Query(
 
     /** A copy whose parts can be changed before they are checked together. */
     private final class Draft {
+        String kind = kind();
         Area area = area();
+        Range range = range();
         Mode mode = mode();
         int waitMillis = waitMillis();
         double confidence = confidence();
@@ -264,6 +341,8 @@ public record Query(
         String groupBy = groupBy();
 
         int atLeast = atLeast();
+        OwnBounds ownBounds = ownBounds();
+        List<AskedSensor> sensors = sensors();
 
         Query toQuery() {
             return new Query(
@@ -284,7 +363,9 @@ public record Query(
                     whereIn,
                     makesDemand,
                     groupBy,
-                    atLeast);
+                    atLeast,
+                    ownBounds,
+                    sensors);
         }
     }
 

@@ -5,7 +5,7 @@ package org.harbinger.api;
  * "under 12" is {@code atMost(Math.nextDown(12.0))}.
  */
 public record Range(double min, double max) {
-    /** Takes in every value. A server's own search for it only lists sensors, so it reads none, and is no demand. */
+    /** Takes in every value. */
     public static final Range UNBOUNDED = new Range(Double.NEGATIVE_INFINITY, Double.POSITIVE_INFINITY);
 
     public Range {

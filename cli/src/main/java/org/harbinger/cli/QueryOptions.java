@@ -11,6 +11,7 @@ import org.harbinger.api.Query;
 import org.harbinger.wire.Parameters;
 import org.harbinger.wire.SearchBody;
 import org.harbinger.wire.SearchUrl;
+import org.harbinger.wire.SensorsBody;
 import org.harbinger.wire.Url;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -27,7 +28,7 @@ final class QueryOptions {
             List.of("lon", "DEGREES", "The centre of a circle."),
             List.of("radius", "DISTANCE", "Such as 500m or 2km."),
             List.of("bbox", "W,S,E,N", "A box instead of a circle. With neither, everywhere."),
-            List.of("gte", "VALUE", "At least."),
+            List.of("gte", "VALUE", "At least. In any end, @KEY stands for each sensor's own attribute."),
             List.of("gt", "VALUE", "Above."),
             List.of("lte", "VALUE", "At most."),
             List.of("lt", "VALUE", "Below."),
@@ -98,11 +99,17 @@ final class QueryOptions {
     }
 
     Query query() throws IOException {
+        return query(List.of());
+    }
+
+    /** With some ids, it is a search of those. */
+    Query query(List<String> ids) throws IOException {
         StringJoiner given = new StringJoiner("&");
         for (List<String> parameter : PARAMETERS) {
             OptionSpec option = Objects.requireNonNull(spec).findOption(optionFor(parameter.get(0)));
             String value = option == null ? null : option.getValue();
-            BadUsage.unless(value != null || !parameter.get(0).equals("kind"), "--kind", "is required");
+            BadUsage.unless(
+                    value != null || !ids.isEmpty() || !parameter.get(0).equals("kind"), "--kind", "is required");
             if (value != null && parameter.get(0).equals("where")) {
                 // A comma starts the next pair only if an equals sign follows, and otherwise belongs to a list.
                 for (String pair : value.split(value.contains(".in=") ? ",(?=[^,]*=)" : ",", -1)) {
@@ -113,6 +120,10 @@ final class QueryOptions {
             }
         }
         Parameters parameters = new Url(SearchUrl.PATH, given.toString()).parameters();
+        if (!ids.isEmpty()) {
+            BadUsage.unless(geoJson == null && bufferMeters == 0, "--id", "cannot be used together with a shape");
+            return BadUsage.unlessUnderstood(() -> SearchUrl.parse(parameters, SensorsBody.alike(ids, parameters)));
+        }
         if (geoJson == null) {
             BadUsage.unless(bufferMeters == 0, "--buffer-m", "works only with --intersects");
             return BadUsage.unlessUnderstood(() -> SearchUrl.parse(parameters));

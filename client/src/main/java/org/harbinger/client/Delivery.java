@@ -31,7 +31,10 @@ public final class Delivery {
     private record Shown(Reading reading, boolean verified, String kind, double lat, double lon, long lastTicket) {
         /** False if either answer left out the place, which then reads as NaN. */
         boolean belongsTo(Query query, Rows rows, int row) {
-            return kind.equals(query.kind()) && lat == rows.lat(row) && lon == rows.lon(row);
+            return !kind.equals(Query.ANY_KIND)
+                    && kind.equals(query.kind())
+                    && lat == rows.lat(row)
+                    && lon == rows.lon(row);
         }
     }
 
@@ -131,7 +134,7 @@ public final class Delivery {
             // A later reading that verified is younger, so it lasts at least as long. Any other may be a push.
             Reading later = before.reading();
             rows.setReading(row, later.value(), later.seq(), later.takenAtMillis());
-            if (!before.verified() || !query.range().contains(later.value())) {
+            if (!before.verified() || !query.hasOneRange() || !query.range().contains(later.value())) {
                 rows.setVerifiedUntilNanos(row, nowNanos);
             }
         }

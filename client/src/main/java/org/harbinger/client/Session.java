@@ -101,7 +101,7 @@ public final class Session {
     private ApiRequest<Arrival> requestFor(Query asked) {
         // Every row has a label, so one that was not sent would have to be made up.
         Query query = asked.withProjection(asked.projection().withFields(Field.LABEL));
-        byte[] body = SearchBody.of(query.area());
+        byte[] body = SearchBody.of(query);
         return new ApiRequest<>(
                 ApiRequest.Kind.SEARCH,
                 waitMillis -> Line.Message.search(SearchUrl.of(query.withWaitMillis(waitMillis)), headers, body),

@@ -87,7 +87,7 @@ public final class Watch implements AutoCloseable {
         Map<String, String> headers = new LinkedHashMap<>(searchHeaders);
         headers.put("accept", WatchEncoder.MEDIA_TYPE);
         headers.remove("accept-encoding");
-        this.request = Line.Message.search(WatchEncoder.target(query), headers, SearchBody.of(query.area()));
+        this.request = Line.Message.search(WatchEncoder.target(query), headers, SearchBody.of(query));
     }
 
     static Watch start(

@@ -21,10 +21,11 @@ final class ExtrasJson {
     /** Its members but for the groups, each after a comma. */
     static String members(Extras extras) {
         Float probability = extras.probability();
-        String chance = probability == null ? "" : ",\"probability\":" + chance(probability);
-        return extras.warnings().isEmpty()
-                ? chance
-                : chance + ",\"warnings\":" + Json.MAPPER.writeValueAsString(extras.warnings());
+        return (probability == null ? "" : ",\"probability\":" + chance(probability))
+                + (extras.unknown() == null ? "" : ",\"unknown\":" + Json.MAPPER.writeValueAsString(extras.unknown()))
+                + (extras.warnings().isEmpty()
+                        ? ""
+                        : ",\"warnings\":" + Json.MAPPER.writeValueAsString(extras.warnings()));
     }
 
     static byte[] object(Answer answer) {
@@ -102,6 +103,7 @@ final class ExtrasJson {
     static Extras with(Extras extras, String name, JsonNode value) {
         return switch (name) {
             case "warnings" -> extras.withWarnings(texts(value));
+            case "unknown" -> extras.withUnknown(texts(value));
             case "probability" -> extras.withProbability(chanceIn(value));
             default -> extras;
         };

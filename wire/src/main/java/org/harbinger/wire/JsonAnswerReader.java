@@ -153,7 +153,7 @@ final class JsonAnswerReader {
                 case "counted_for_ms" -> countedForMillis = in.getIntValue();
                 case "forecast_for" -> forecastFor = OptionalLong.of(time());
                 case "sent_at" -> sentAtMillis = time();
-                case "warnings", "probability" -> extras = ExtrasJson.with(extras, name, tree());
+                case "warnings", "probability", "unknown" -> extras = ExtrasJson.with(extras, name, tree());
                 case "groups" -> {
                     hasCandidates = true;
                     extras = extras.withGroups(groups());

@@ -16,6 +16,11 @@ public final class Parameters {
 
     private final Map<String, String> values = new LinkedHashMap<>();
 
+    /** For the members of a JSON object that mean what these parameters do. */
+    Parameters(Map<String, String> members) {
+        values.putAll(members);
+    }
+
     Parameters(String query) {
         String spaced = query.replace('+', ' ');
         for (int start = 0, end; start < spaced.length(); start = end + 1) {

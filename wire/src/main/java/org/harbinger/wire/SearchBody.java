@@ -8,6 +8,7 @@ import org.harbinger.api.Area;
 import org.harbinger.api.DrawnArea;
 import org.harbinger.api.PolygonArea;
 import org.harbinger.api.Positions;
+import org.harbinger.api.Query;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.RouteArea;
 import tools.jackson.core.JacksonException;
@@ -84,6 +85,11 @@ public final class SearchBody {
     /** The body that {@link #parse} turns back into {@code area}. It is empty for an area that goes in the address. */
     public static byte[] of(Area area) {
         return area.match(circle -> new byte[0], box -> new byte[0], everywhere -> new byte[0], SearchBody::write);
+    }
+
+    /** The body of any search: its shape, or its {@link SensorsBody}, or nothing. */
+    public static byte[] of(Query query) {
+        return query.sensors().isEmpty() ? of(query.area()) : SensorsBody.of(query.sensors());
     }
 
     private static byte[] write(DrawnArea area) {

@@ -8,10 +8,12 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.harbinger.api.Area;
+import org.harbinger.api.AskedSensor;
 import org.harbinger.api.DrawnArea;
 import org.harbinger.api.Field;
 import org.harbinger.api.LaterTime;
 import org.harbinger.api.Mode;
+import org.harbinger.api.OwnBounds;
 import org.harbinger.api.Projection;
 import org.harbinger.api.Query;
 import org.harbinger.api.Range;
@@ -42,7 +44,11 @@ public final class SearchUrl {
 
     /** The path and query that {@link #parse} turns back into {@code query}. Defaults are left out, and so is an area that goes in the {@link SearchBody}. */
     public static String of(Query query) {
-        StringBuilder url = new StringBuilder(160).append(PATH + "?kind=").append(Url.encode(query.kind()));
+        // Each parameter follows an ampersand, and the first of those becomes the question mark.
+        StringBuilder url = new StringBuilder(160).append(PATH);
+        if (query.sensors().isEmpty() || !query.kind().equals(Query.ANY_KIND)) {
+            url.append("&kind=").append(Url.encode(query.kind()));
+        }
         url.append(query.area()
                 .<String>match(
                         circle -> "&lat=" + circle.lat() + "&lon=" + circle.lon() + "&radius=" + circle.radiusMeters(),
@@ -50,8 +56,9 @@ public final class SearchUrl {
                         everywhere -> "",
                         drawn -> ""));
         Range range = query.range();
-        url.append(bounds(range));
-        url.append(time(query.later()));
+        if (query.sensors().isEmpty()) {
+            url.append(new RangeParameters(range, query.ownBounds()).inUrl()).append(time(query.later()));
+        }
         Query defaults = Query.of(query.kind(), query.area(), range, query.mode());
         if (query.mode() != Mode.RELIABLE) {
             url.append("&mode=").append(WireNames.of(query.mode()));
@@ -91,14 +98,14 @@ public final class SearchUrl {
         if (query.cursor() != null) {
             url.append("&cursor=").append(Url.encode(query.cursor()));
         }
-        return url.toString();
+        return url.length() == PATH.length()
+                ? PATH
+                : url.replace(PATH.length(), PATH.length() + 1, "?").toString();
     }
 
     /** The parameters that {@link #range} reads, each after an ampersand. */
     public static String bounds(Range range) {
-        boolean hasLower = Double.isFinite(range.min()) || !Double.isFinite(range.max());
-        return (hasLower ? "&gte=" + Math.max(range.min(), -Double.MAX_VALUE) : "")
-                + (Double.isFinite(range.max()) ? "&lte=" + range.max() : "");
+        return new RangeParameters(range, OwnBounds.NONE).inUrl();
     }
 
     /** The parameter that {@link #later} reads, after an ampersand; nothing for now. */
@@ -125,7 +132,7 @@ public final class SearchUrl {
 
     /** Reads a search, or refuses the first parameter that is unknown, missing or wrong */
     public static Query parse(Parameters given) {
-        return read(given, SearchUrl::area);
+        return read(given, SearchUrl::area, List.of());
     }
 
     /** Reads a search whose area came in its body. */
@@ -133,18 +140,29 @@ public final class SearchUrl {
         for (String name : List.of("bbox", "lat", "lon", "radius")) {
             Refusal.require(!given.has(name), name, "cannot be used together with " + DrawnArea.GEOMETRY);
         }
-        return read(given, unused -> area);
+        return read(given, unused -> area, List.of());
     }
 
     /** Reads a search whose area came in its path. */
     public static Query parseIn(Parameters given, Area.Box box) {
-        return read(given, unused -> box);
+        return read(given, unused -> box, List.of());
     }
 
-    private static Query read(Parameters given, Function<Parameters, Area> area) {
+    /** Reads a search by id, whose sensors came in its body. */
+    public static Query parse(Parameters given, List<AskedSensor> sensors) {
+        return read(given, SearchUrl::area, sensors);
+    }
+
+    private static Query read(Parameters given, Function<Parameters, Area> area, List<AskedSensor> sensors) {
         given.allowOnly(PARAMETERS);
         Mode mode = given.has("mode") ? WireNames.parse(Mode.class, "mode", given.text("mode")) : Mode.RELIABLE;
-        Query defaults = Query.of(given.text("kind"), area.apply(given), range(given), mode);
+        boolean byId = !sensors.isEmpty();
+        String kind = byId && !given.has("kind") ? Query.ANY_KIND : given.text("kind");
+        Area asked = area.apply(given);
+        // The sensors of a search by id have taken the address's range and time as their defaults.
+        RangeParameters ends =
+                byId ? new RangeParameters(Range.UNBOUNDED, OwnBounds.NONE) : RangeParameters.read(given);
+        Query defaults = Query.of(kind, asked, ends.range(), mode);
         double confidence = given.number("confidence", defaults.confidence());
         WhereParameters where = WhereParameters.read(given);
         return new Query(
@@ -161,11 +179,13 @@ public final class SearchUrl {
                 projection(given),
                 where.exact(),
                 given.number("slack_m", defaults.slackMeters()),
-                later(given),
+                byId ? null : later(given),
                 where.choices(),
                 makesDemand(given),
                 mode == Mode.GROUPS ? given.text("group_by") : given.optional("group_by"),
-                atLeast(given));
+                atLeast(given),
+                ends.own(),
+                sensors);
     }
 
     private static int atLeast(Parameters given) {
@@ -241,22 +261,13 @@ public final class SearchUrl {
         }
     }
 
+    /** Reads a range whose ends must be numbers. */
     public static Range range(Parameters given) {
-        boolean hasLower = given.has("gte") || given.has("gt");
-        boolean hasUpper = given.has("lte") || given.has("lt");
-        Refusal.require(hasLower || hasUpper, "gte", "or gt, lte or lt is required: a search needs a range");
-        Refusal.require(!(given.has("gte") && given.has("gt")), "gt", "cannot be used together with gte");
-        Refusal.require(!(given.has("lte") && given.has("lt")), "lt", "cannot be used together with lte");
-        double min = given.has("gt") ? Math.nextUp(given.number("gt")) : given.number("gte", Double.NEGATIVE_INFINITY);
-        double max =
-                given.has("lt") ? Math.nextDown(given.number("lt")) : given.number("lte", Double.POSITIVE_INFINITY);
-        String lower = given.has("gt") ? "gt" : "gte";
-        String upper = given.has("lt") ? "lt" : "lte";
-        Refusal.require(min < Double.POSITIVE_INFINITY, lower, "leaves no value that could match");
-        Refusal.require(max > Double.NEGATIVE_INFINITY, upper, "leaves no value that could match");
-        if (min > max) {
-            throw Refusal.invalid(lower, "and " + upper + " leave no value between them");
-        }
-        return new Range(min, max);
+        RangeParameters ends = RangeParameters.read(given);
+        Refusal.require(
+                ends.own().isEmpty(),
+                ends.own().lower() != null ? (given.has("gt") ? "gt" : "gte") : given.has("lt") ? "lt" : "lte",
+                "must be a number here; only a search or a watch takes an attribute");
+        return ends.range();
     }
 }

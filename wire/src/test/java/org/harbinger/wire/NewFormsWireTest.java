@@ -3,14 +3,20 @@ package org.harbinger.wire;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Area;
+import org.harbinger.api.AskedSensor;
 import org.harbinger.api.Counts;
 import org.harbinger.api.Extras;
 import org.harbinger.api.Label;
+import org.harbinger.api.LaterTime;
 import org.harbinger.api.Mode;
+import org.harbinger.api.OwnBounds;
 import org.harbinger.api.Query;
 import org.harbinger.api.Range;
 import org.harbinger.api.Refusal;
@@ -45,6 +51,9 @@ class NewFormsWireTest {
     void eachSurvivesItsAddress() {
         for (Query query : List.of(
                 USUAL.withoutDemand(),
+                USUAL.withOwnBounds(new OwnBounds(null, new OwnBounds.End("é &", false))),
+                parse("gte=@a"),
+                parse("gt=@a&lte=4"),
                 GROUPS,
                 GROUPS.withAtLeast(3).withLimit(2),
                 USUAL.withMode(Mode.COUNT).withAtLeast(1),
@@ -60,6 +69,7 @@ class NewFormsWireTest {
     @ParameterizedTest
     @CsvSource(delimiter = ' ', textBlock = """
             gte=5&demand=no demand
+            gte=@ gte
             gte=5&mode=groups group_by
             gte=5&group_by=a group_by
             gte=5&at_least=1 at_least
@@ -93,7 +103,7 @@ class NewFormsWireTest {
             value = Format.class,
             names = {"JSON", "BINARY", "PACKED"})
     void warningsSurviveEveryFormat(Format format) throws MalformedAnswerException {
-        Extras extras = Extras.NONE.withWarnings(List.of("no 'é\"'"));
+        Extras extras = Extras.NONE.withUnknown(List.of()).withWarnings(List.of("no 'é\"'"));
         Answer received = sent(
                 format, USUAL, new Answer(Counts.NONE, 0, new Rows(0), true, List.of(), null, 0).withExtras(extras));
         assertThat(received.extras()).isEqualTo(extras);
@@ -142,6 +152,62 @@ class NewFormsWireTest {
                             .extras())
                     .isEqualTo(answer.extras());
         }
+    }
+
+    private static Query byId(String parameters, String body) {
+        Parameters given = new Url(SearchUrl.PATH, parameters).parameters();
+        byte[] bytes = body.replace('\'', '"').getBytes(StandardCharsets.UTF_8);
+        assertThat(SensorsBody.isOne(bytes)).isTrue();
+        return SearchUrl.parse(given, SensorsBody.parse(bytes, given));
+    }
+
+    @Test
+    void sensorsTakeTheAddressRangeAndTimeUnlessTheyHaveTheirOwn() {
+        Query trip = byId(
+                "gte=1&lte=9&in_s=60",
+                "{'sensors': [{'id': 7, 'lt': null}, {'id': 'b', 'gt': '@level', 'at': '2027-01-04T08:15:00Z'}]}");
+        assertThat(trip)
+                .isEqualTo(Query.byId(List.of(
+                        AskedSensor.of("7", new Range(1, 9)).withLater(LaterTime.in(Duration.ofMinutes(1))),
+                        new AskedSensor(
+                                "b",
+                                Range.UNBOUNDED,
+                                new OwnBounds(new OwnBounds.End("level", false), null),
+                                LaterTime.at(Instant.parse("2027-01-04T08:15:00Z"))))));
+        assertThat(SearchUrl.of(trip)).isEqualTo(SearchUrl.PATH);
+        assertThat(SearchUrl.of(trip.withoutDemand())).isEqualTo(SearchUrl.PATH + "?demand=none");
+        assertThat(byId("", new String(SearchBody.of(trip), StandardCharsets.UTF_8)))
+                .isEqualTo(trip);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            gte=1|{'sensors': []}|sensors
+            gte=1|{'sensors': ['a']}|sensors
+            gte=1|{'sensors': [{'id': 'a'}, {'id': 'a'}]}|sensors
+            gte=1|{'sensors': [{'id': 1.5}]}|id
+            gte=1|{'sensors': [{'gte': 1}]}|id
+            gte=1|{'sensors': [{'id': 'a', 'min': 1}]}|min
+            gte=1|{'sensors': [{'id': 'a', 'gte': [1]}]}|gte
+            gte=1|{'sensors': [{'id': 'a', 'in_s': 4000}]}|in_s
+            gte=1|{'sensors': [{'id': 'a'}], 'buffer_m': 1}|buffer_m
+            gte=1|{'sensors': [{'id': 'a'}|body
+            wait_ms=0|{'sensors': [{'id': 'a'}]}|gte
+            gte=1&mode=top|{'sensors': [{'id': 'a'}]}|mode
+            gte=1&bbox=0,0,1,1|{'sensors': [{'id': 'a'}]}|sensors
+            gte=1&confidence=1|{'sensors': [{'id': 'a', 'in_s': 1}]}|confidence
+            """)
+    void refusesABadSearchByIdByName(String parameters, String body, String name) {
+        assertThatThrownBy(() -> byId(parameters, body))
+                .isInstanceOfSatisfying(
+                        Refusal.class,
+                        refusal -> assertThat(refusal.parameter()).isEqualTo(name));
+    }
+
+    @Test
+    void refusesOverAThousandSensorsWithoutReadingOn() {
+        assertThatThrownBy(() -> byId("gte=1", "{'sensors': [" + "{'id': 'a'},".repeat(1001) + "damaged"))
+                .hasMessageContaining("at most 1000");
     }
 
     private static Answer sent(Format format, Query query, Answer answer) throws MalformedAnswerException {

@@ -28,6 +28,15 @@ public final class Cells {
         return number(S2CellId.fromLatLng(S2LatLng.fromDegrees(lat, lon)));
     }
 
+    /** A box that holds the places in some leaf cells, which must be at least one. */
+    public static Area.Box around(long... cells) {
+        S2LatLngRect.Builder box = S2LatLngRect.Builder.empty();
+        for (long cell : cells) {
+            box.union(new S2Cell(new S2CellId(cell << 1 | 1)).getRectBound());
+        }
+        return inDegrees(box.build());
+    }
+
     /** Tells which ranges of cells an area may touch. It never misses one. */
     public static final class Footprint {
         private final S2Region region;

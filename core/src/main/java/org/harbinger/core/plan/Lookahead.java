@@ -17,7 +17,8 @@ record Lookahead(ShardSearch search) {
         float riskNow = 0;
         float riskLater = 0;
         for (int i = 0; i < scope.size(); i += 1 + scope.size() / MOST_SENSORS) {
-            riskNow += Stakes.risk(search.probability(scope.slots()[i], query.range(), nowMillis));
+            riskNow += Stakes.risk(
+                    search.probability(scope.slots()[i], search.rangeAsked(query, scope.slots()[i]), nowMillis));
             riskLater += Stakes.risk(scope.probabilities()[i]);
         }
         return ratio(riskNow, riskLater);
@@ -28,7 +29,8 @@ record Lookahead(ShardSearch search) {
      * stated one, and the news fades by as much again before the time comes.
      */
     float curableShare(Query query, int slot, float stated, long nowMillis) {
-        float ratio = ratio(Stakes.risk(search.probability(slot, query.range(), nowMillis)), Stakes.risk(stated));
+        float ratio = ratio(
+                Stakes.risk(search.probability(slot, search.rangeAsked(query, slot), nowMillis)), Stakes.risk(stated));
         return ratio * ratio;
     }
 

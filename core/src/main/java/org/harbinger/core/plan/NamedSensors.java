@@ -10,7 +10,7 @@ import org.harbinger.core.search.Scope;
 import org.harbinger.core.table.SensorTable;
 
 /**
- * The sample of a polygon or a route names the sensors in its scope, and leaves the shape out. A shape can take 160 kB of a
+ * The sample of a polygon, a route or a search by id names the sensors in its scope, and leaves the shape out. A shape can take 160 kB of a
  * shard's log, and every replica would search it again on the loop that runs Raft. A simplified one would count sensors outside as demand.
  */
 final class NamedSensors {
@@ -23,7 +23,7 @@ final class NamedSensors {
 
     /** How many sensors the sample of a query names. */
     static int count(Query query, Scope scope) {
-        return query.area().match(_ -> 0, _ -> 0, _ -> 0, _ -> Math.min(scope.size(), MOST_NAMES));
+        return scope.isNamed() || query.area() instanceof DrawnArea ? Math.min(scope.size(), MOST_NAMES) : 0;
     }
 
     /**

@@ -32,7 +32,7 @@ final class TopScope {
         table.find(Shape.of(query.area()), scope.begunAtChange, scope);
         int visits = scope.size;
         scope.keepWith(table, query, 0);
-        forecasts.make(query.range(), scope, 0, scope.size);
+        forecasts.make(query, scope, 0, scope.size);
         rankByChance(query, limit, timestamp, scope);
         return visits;
     }
@@ -73,7 +73,7 @@ final class TopScope {
             IntComparator nearer = (a, b) -> tieById(Double.compare(meters[a], meters[b]), scope, a, b);
             for (int at = from; at < scope.size; ) {
                 int end = sortFirst(scope, at, 2 * wanted + 4 * (at - from), nearer);
-                forecasts.make(query.range(), scope, at, end);
+                forecasts.make(query, scope, at, end);
                 for (; at < end; at++) {
                     float p = scope.probabilities[at];
                     expected += p > 0 ? p : 0;
@@ -112,7 +112,7 @@ final class TopScope {
                 && (timestamp == null
                         || query.later() != null
                         || !timestamp.covers(table.sentTickMillis(slot))
-                        || query.range().contains(table.value(slot)));
+                        || ShardSearch.matches(query, table, slot, table.value(slot)));
     }
 
     /** Puts in order, from an index on, the {@code count} entries that come first, and gives the index after them. */

@@ -196,6 +196,14 @@ public final class Directory implements Registry {
         });
     }
 
+    /** For a search by id. It only reads, so it works while nothing can be written. */
+    public CompletableFuture<List<Whereabouts>> whereabouts(List<String> ids, long mostNanos) {
+        return RetryDeadline.run(host, mostNanos, deadline -> partitions.rows(ids, deadline))
+                .thenApply(rows -> rows.stream()
+                        .map(row -> Whereabouts.of(row, metadata.topology()))
+                        .toList());
+    }
+
     @Override
     public CompletableFuture<SensorEstimate> estimate(String id, @Nullable Range range, @Nullable LaterTime later) {
         return metadata.serve(deadline -> {

@@ -135,7 +135,8 @@ final class Cursors {
     private static int fingerprint(Query query) {
         return Checksum.crc32c(PartCodec.encode(Query.of(query.kind(), query.area(), query.range(), Mode.RELIABLE)
                         .withWhere(query.where())
-                        .withWhereIn(query.whereIn().byKey()))
+                        .withWhereIn(query.whereIn().byKey())
+                        .withOwnBounds(query.ownBounds()))
                 .toByteArray());
     }
 }

@@ -2,6 +2,7 @@ package org.harbinger.index.search;
 
 import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Mode;
+import org.harbinger.api.OwnBounds;
 import org.harbinger.api.Query;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.WireNames;
@@ -17,8 +18,8 @@ public final class NewForms {
 
     /** Why this cluster cannot take a query yet, or null if it can. */
     public static @Nullable Refusal refusalOf(Query query, Versions versions) {
-        String parameter = newParameter(query);
-        if (parameter == null) {
+        String form = newForm(query);
+        if (form == null) {
             return null;
         }
         try {
@@ -26,19 +27,25 @@ public final class NewForms {
             return null;
         } catch (Refusal early) {
             return new Refusal(
-                    early.code(),
-                    parameter,
-                    (parameter.equals("mode") ? "mode=" + WireNames.of(query.mode()) : parameter)
-                            + " cannot be used yet: " + early.getMessage());
+                    early.code(), form.split("=", 2)[0], form + " cannot be used yet: " + early.getMessage());
         }
     }
 
-    private static @Nullable String newParameter(Query query) {
+    private static @Nullable String newForm(Query query) {
         if (query.projection().hasGrid()) {
             return "tiles";
         }
         if (query.mode() == Mode.ANY || query.mode() == Mode.GROUPS) {
-            return "mode";
+            return "mode=" + WireNames.of(query.mode());
+        }
+        if (!query.sensors().isEmpty()) {
+            return "sensors";
+        }
+        if (query.ownBounds().lower() instanceof OwnBounds.End(String key, boolean included)) {
+            return (included ? "gte=@" : "gt=@") + key;
+        }
+        if (query.ownBounds().upper() instanceof OwnBounds.End(String key, boolean included)) {
+            return (included ? "lte=@" : "lt=@") + key;
         }
         if (query.atLeast() > 0) {
             return "at_least";

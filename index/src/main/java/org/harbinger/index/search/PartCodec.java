@@ -1,6 +1,7 @@
 package org.harbinger.index.search;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.Objects;
 import org.harbinger.api.Attributes;
 import org.harbinger.api.Choices;
@@ -12,6 +13,7 @@ import org.harbinger.api.Query;
 import org.harbinger.api.Range;
 import org.harbinger.core.geo.AreaCodec;
 import org.harbinger.core.search.ChoicesCodec;
+import org.harbinger.core.search.OwnBoundsCodec;
 import org.harbinger.index.search.wire.AskPart;
 import org.harbinger.index.search.wire.PartReply;
 import org.harbinger.index.search.wire.QuerySpec;
@@ -37,7 +39,8 @@ final class PartCodec {
                 .setMetadataVersion(request.metadataVersion())
                 .setFieldBits(request.query().projection().fieldBits())
                 .setSinceEntry(request.sinceEntry())
-                .addAllOnlyIds(request.onlyIds());
+                .addAllOnlyIds(request.onlyIds())
+                .addAllOnlyCells(request.onlyCells());
         return (request.after() == null ? ask : ask.setAfter(request.after())).build();
     }
 
@@ -56,6 +59,7 @@ final class PartCodec {
                 ask.getAsker(),
                 ask.getMetadataVersion(),
                 ask.getOnlyIdsList(),
+                ask.getOnlyCellsList(),
                 ask.getSinceEntry());
     }
 
@@ -64,6 +68,9 @@ final class PartCodec {
         LaterTime later = query.later();
         if (later != null) {
             spec = later.isRelative() ? spec.setLeadMs((int) later.millis()) : spec.setAtMs(later.millis());
+        }
+        if (!query.ownBounds().isEmpty()) {
+            spec.setOwnBounds(OwnBoundsCodec.encode(query.ownBounds()));
         }
         if (query.groupBy() != null) {
             spec.setGroupBy(query.groupBy());
@@ -106,7 +113,9 @@ final class PartCodec {
                 Choices.of(ChoicesCodec.decode(spec.getWhereInList())),
                 !spec.getNoDemand(),
                 spec.hasGroupBy() ? spec.getGroupBy() : null,
-                spec.getAtLeast());
+                spec.getAtLeast(),
+                OwnBoundsCodec.decode(spec.getOwnBounds()),
+                List.of());
     }
 
     private static @Nullable LaterTime later(QuerySpec spec) {

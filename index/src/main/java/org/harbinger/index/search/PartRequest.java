@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param asker the query's number in {@link RecentRefusals}
  * @param metadataVersion that of the metadata that the query goes by
  * @param onlyIds unless empty, the scope is cut down to these
+ * @param onlyCells for a search by id, the leaf cells in which to look for those, each once
  * @param sinceEntry for a watch, the entry of the log after which a sensor must have been written to, or {@link #wholeWatch}.
  *     Otherwise {@link #NO_WATCH}.
  */
@@ -35,6 +36,7 @@ record PartRequest(
         int asker,
         long metadataVersion,
         List<String> onlyIds,
+        List<Long> onlyCells,
         long sinceEntry) {
     static final int NOW = -1;
 
@@ -42,6 +44,40 @@ record PartRequest(
 
     /** A watch wants every sensor in scope, and has not followed this shard's log. */
     static final long WHOLE_WATCH = wholeWatch(0);
+
+    /** For a search of an area. */
+    PartRequest(
+            Query query,
+            long group,
+            long fromCell,
+            long toCell,
+            int rowLimit,
+            long asOfChange,
+            @Nullable PagePosition after,
+            int waitLeftMillis,
+            float demandShare,
+            String app,
+            int asker,
+            long metadataVersion,
+            List<String> onlyIds,
+            long sinceEntry) {
+        this(
+                query,
+                group,
+                fromCell,
+                toCell,
+                rowLimit,
+                asOfChange,
+                after,
+                waitLeftMillis,
+                demandShare,
+                app,
+                asker,
+                metadataVersion,
+                onlyIds,
+                List.of(),
+                sinceEntry);
+    }
 
     /** A watch wants every sensor in scope, and has followed this shard's log through an entry. */
     static long wholeWatch(long followedEntry) {
@@ -68,6 +104,7 @@ record PartRequest(
                 asker,
                 metadataVersion,
                 onlyIds,
+                onlyCells,
                 sinceEntry);
     }
 
@@ -87,6 +124,7 @@ record PartRequest(
                 asker,
                 metadataVersion,
                 onlyIds,
+                onlyCells,
                 sinceEntry == NO_WATCH ? NO_WATCH : WHOLE_WATCH);
     }
 }

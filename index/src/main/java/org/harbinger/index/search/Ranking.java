@@ -90,7 +90,8 @@ final class Ranking {
                                 .flatMap(List::stream)
                                 .toList())
                         .staleCopies()));
-        Query byId = Query.of(query.kind(), query.area(), query.range(), Mode.RELIABLE);
+        Query byId = Query.of(query.kind(), query.area(), query.range(), Mode.RELIABLE)
+                .withOwnBounds(query.ownBounds());
         for (ShardRange range : Coordinator.rangesOf(query, topology)) {
             if (behind.stream()
                     .noneMatch(part -> part.fromCell() <= range.fromCell() && range.toCell() <= part.toCell())) {

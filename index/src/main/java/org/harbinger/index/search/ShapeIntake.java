@@ -16,6 +16,8 @@ import org.harbinger.runtime.Host;
 public final class ShapeIntake {
     /** It takes less time to parse than to hand to another thread. */
     private static final int SMALL_BODY_BYTES = 4 << 10;
+    /** The same for a list of sensors. */
+    private static final int SMALL_LIST_BYTES = 16 << 10;
 
     /** A body as a key. It has the app too, so that how soon one app is answered tells nothing of another's routes. */
     private static final class Sent {
@@ -71,6 +73,13 @@ public final class ShapeIntake {
                     ? lanes.run(app, () -> check(sent, area), queue.loop())
                     : CompletableFuture.completedFuture(check(sent, area));
         });
+    }
+
+    /** As {@link #read}, for a body that is no shape, and so needs no check and is not remembered. */
+    public <T> CompletableFuture<T> parse(byte[] body, Function<byte[], T> parser, String app, FairQueue queue) {
+        return body.length > SMALL_LIST_BYTES
+                ? lanes.run(app, () -> parser.apply(body), queue.loop())
+                : inTurn(app, queue).thenApply(_ -> parser.apply(body));
     }
 
     private DrawnArea check(Sent sent, DrawnArea area) {

@@ -2,10 +2,13 @@ package org.harbinger.index.search;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Function;
 import org.harbinger.api.Label;
 import org.harbinger.api.Query;
+import org.harbinger.api.Range;
 import org.harbinger.api.Rows;
 import org.harbinger.core.geo.Cells;
 import org.harbinger.core.geo.Shape;
@@ -15,6 +18,7 @@ import org.harbinger.index.search.wire.SensorTrail;
 import org.harbinger.index.search.wire.Trail;
 import org.harbinger.index.shard.ReplacedReadings;
 import org.harbinger.index.shard.ReplacedReadings.Replaced;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a part's <em>trail</em>: the rows that a watch would have been sent since its last search, if it had searched after every reading.
@@ -27,12 +31,16 @@ final class Trails {
     static final int MOST_CHANGES_OF_A_SENSOR = 16;
 
     private final Query query;
+    /** By id, for a query with bounds of each sensor's own. */
+    private final Function<String, @Nullable Range> ownRanges;
+
     private final long nowMillis;
     private final long limitMillis;
 
     /** {@code nowMillis} is {@link Long#MIN_VALUE} while this server is unsure of the time. */
-    Trails(Query query, long nowMillis, long limitMillis) {
+    Trails(Query query, Function<String, @Nullable Range> ownRanges, long nowMillis, long limitMillis) {
         this.query = query;
+        this.ownRanges = ownRanges;
         this.nowMillis = nowMillis;
         this.limitMillis = limitMillis;
     }
@@ -83,9 +91,11 @@ final class Trails {
         long ageMillis = nowMillis == Long.MIN_VALUE
                 ? EvidenceAge.UNKNOWN_MILLIS
                 : EvidenceAge.since(replaced.saidMillis(), nowMillis);
-        boolean inRange =
-                replaced.saidMillis() != Long.MIN_VALUE && query.range().contains(replaced.value());
-        boolean isSure = ageMillis <= limitMillis && query.later() == null;
+        Range range = query.ownBounds().isEmpty()
+                ? query.range()
+                : ownRanges.apply(new String(replaced.idUtf8(), StandardCharsets.UTF_8));
+        boolean inRange = replaced.saidMillis() != Long.MIN_VALUE && range != null && range.contains(replaced.value());
+        boolean isSure = ageMillis <= limitMillis && query.later() == null && range != null;
         float probability = !isSure ? Float.NaN : inRange ? 1 : 0;
         return PastRow.newBuilder()
                 .setLabel((isSure ? query.labelFor(probability) : Label.UNCHECKED).ordinal())

@@ -19,6 +19,8 @@ final class WatchLimits {
 
     static void requireWatchable(Query query) {
         Refusal.require(query.mode() == Mode.RELIABLE, "mode", "must be reliable for a watch");
+        Refusal.require(
+                query.sensors().isEmpty(), "sensors", "cannot be watched; watch an area, and filter with where");
         Refusal.require(query.cursor() == null, "cursor", "cannot be used with a watch, which has no pages");
         Refusal.require(query.confidence() < 1, "confidence", "must be under 1 for a watch, which never says verified");
     }

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Map;
+import org.harbinger.api.AskedSensor;
 import org.harbinger.api.Mode;
+import org.harbinger.api.OwnBounds;
 import org.harbinger.api.Query;
+import org.harbinger.api.Range;
 import org.harbinger.api.Refusal;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.metadata.ApiKey;
@@ -17,6 +20,10 @@ class NewFormsTest {
     private static final Map<String, Query> FORMS = Map.of(
             "demand",
             USUAL.withoutDemand(),
+            "sensors",
+            Query.byId(List.of(AskedSensor.of("d1", Range.atLeast(1)))),
+            "lte=@level",
+            USUAL.withOwnBounds(OwnBounds.atMost("level")),
             "mode=groups",
             USUAL.withMode(Mode.GROUPS).withGroupBy("zone"),
             "at_least",

@@ -2,10 +2,14 @@ package org.harbinger.server.routes;
 
 import java.util.concurrent.CompletableFuture;
 import org.harbinger.api.DrawnArea;
+import org.harbinger.api.Query;
 import org.harbinger.index.IndexNode;
 import org.harbinger.index.search.ShapeIntake;
 import org.harbinger.server.http.Request;
+import org.harbinger.wire.Parameters;
 import org.harbinger.wire.SearchBody;
+import org.harbinger.wire.SearchUrl;
+import org.harbinger.wire.SensorsBody;
 
 /** Reads the polygon or the route in the body of a search or a watch. */
 public record ShapeBodies(IndexNode node, ShapeIntake intake) {
@@ -16,6 +20,20 @@ public record ShapeBodies(IndexNode node, ShapeIntake intake) {
                 .thenApply(area -> {
                     request.requireStillAllowed();
                     return area;
+                });
+    }
+
+    /** The same for a search by id. */
+    CompletableFuture<Query> readSensors(Request request) {
+        Parameters given = request.parameters();
+        return intake.parse(
+                        request.body(),
+                        body -> SearchUrl.parse(given, SensorsBody.parse(body, given)),
+                        request.caller(),
+                        node.queueOf(request.loop()))
+                .thenApply(query -> {
+                    request.requireStillAllowed();
+                    return query;
                 });
     }
 }

@@ -7,8 +7,9 @@ import org.harbinger.server.http.Request;
 import org.harbinger.server.http.Route;
 import org.harbinger.wire.SearchBody;
 import org.harbinger.wire.SearchUrl;
+import org.harbinger.wire.SensorsBody;
 
-/** A search whose area, a polygon or a route, is in its body. Once that has been read it goes on like any other. */
+/** A search whose polygon, route or sensors are in its body. Once that has been read it goes on like any other. */
 public record ShapeSearchRoute(SearchRoute searches, ShapeBodies shapes) implements Route.OnLoop {
     public Route route() {
         return Route.onLoop("POST " + SearchUrl.PATH, Route.Access.APP, this)
@@ -23,6 +24,9 @@ public record ShapeSearchRoute(SearchRoute searches, ShapeBodies shapes) impleme
 
     @Override
     public CompletableFuture<Reply> handle(Request request) {
+        if (SensorsBody.isOne(request.body())) {
+            return shapes.readSensors(request).thenCompose(query -> searches.search(request, query));
+        }
         return shapes.read(request)
                 .thenCompose(area -> searches.search(request, SearchUrl.parse(request.parameters(), area)));
     }

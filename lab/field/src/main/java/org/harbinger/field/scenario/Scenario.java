@@ -225,6 +225,8 @@ public record Scenario(
      * @param points about how many points that shape has
      * @param leadSeconds how much later it asks about; empty for now
      * @param app the app that sends it, with a key of its own
+     * @param ids how many sensors it names, in place of an area
+     * @param hasOwnMin whether the lower end is each sensor's own level
      */
     public record QuerySpec(
             double share,
@@ -241,5 +243,7 @@ public record Scenario(
             Optional<String> shape,
             OptionalInt points,
             List<Double> leadSeconds,
-            Optional<String> app) {}
+            Optional<String> app,
+            OptionalInt ids,
+            boolean hasOwnMin) {}
 }

@@ -16,6 +16,7 @@ import java.util.function.BiFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.DoubleStream;
+import java.util.stream.Stream;
 import org.harbinger.field.scenario.Scenario.CitySpec;
 import org.harbinger.field.scenario.Scenario.KindShare;
 import org.harbinger.field.scenario.Scenario.Likeness;
@@ -255,13 +256,25 @@ final class ScenarioReader {
                 "shape",
                 "points",
                 "in_s",
-                "app");
+                "app",
+                "ids",
+                "min_from");
+        if (query.has("ids")
+                && Stream.of("radius_m", "mode", "limit", "in_s", "min_from").anyMatch(query::has)) {
+            throw query.error("ids", "cannot stand beside radius_m, mode, limit, in_s or min_from");
+        }
         List<Double> min = query.numbers("min", -MOST_VALUE, MOST_VALUE);
         List<Double> max = query.numbers("max", -MOST_VALUE, MOST_VALUE);
         OptionalDouble highestMin =
                 min.stream().mapToDouble(Double::doubleValue).max();
         OptionalDouble lowestMax = max.stream().mapToDouble(Double::doubleValue).min();
-        requireRange(query, highestMin, lowestMax);
+        boolean hasOwnMin = query.has("min_from")
+                && !query.oneOf("min_from", List.of("level")).isEmpty();
+        if (!hasOwnMin) {
+            requireRange(query, highestMin, lowestMax);
+        } else if (query.has("min") || query.has("max")) {
+            throw query.error("min_from", "cannot stand beside min or max");
+        }
         return new QuerySpec(
                 query.number("share", 0, 1),
                 query.oneOf("kind", kinds),
@@ -279,7 +292,9 @@ final class ScenarioReader {
                 query.has("shape") ? Optional.of(query.oneOf("shape", List.of("polygon", "route"))) : Optional.empty(),
                 query.optionalCount("points", 12, 10_000),
                 query.numbers("in_s", 0, 3_600),
-                query.has("app") ? Optional.of(query.text("app")) : Optional.empty());
+                query.has("app") ? Optional.of(query.text("app")) : Optional.empty(),
+                query.optionalCount("ids", 1, 1_000),
+                hasOwnMin);
     }
 
     private static Event event(Section event, int sensors, List<String> kinds) {

@@ -31,7 +31,8 @@ final class AgeLimit {
 
     /** A stricter age than the kind's buys no read, which only saves the baseline contacts. */
     void readFor(Rule.Need need) {
-        if (need.query().area() instanceof Area.Everywhere) {
+        if (need.query().area() instanceof Area.Everywhere
+                && need.query().sensors().isEmpty()) {
             return;
         }
         long nowMillis = reader.world().nowMillis();

@@ -2,6 +2,9 @@ package org.harbinger.lab.baseline;
 
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
@@ -31,6 +34,9 @@ final class RulePolicy implements Policy {
     private final IntArrayList needed = new IntArrayList();
     /** For {@code any}, all the sensors within its reach. Were those never renewed, one that had been seen not to match would be lost for good. */
     private final IntArrayList walked = new IntArrayList();
+
+    /** By id. It is filled at the first search by id. */
+    private final Map<String, Integer> numbers = new HashMap<>();
 
     RulePolicy(Rule rule) {
         this.rule = rule;
@@ -98,6 +104,16 @@ final class RulePolicy implements Policy {
     }
 
     private Rule.Need need(Query query) {
+        if (!query.sensors().isEmpty()) {
+            if (numbers.isEmpty()) {
+                reader.world().sensors().forEach(sensor -> numbers.put(sensor.id(), numbers.size()));
+            }
+            needed.clear();
+            query.sensors()
+                    .forEach(sensor -> needed.add(
+                            Objects.requireNonNull(numbers.get(sensor.id())).intValue()));
+            return new Rule.Need(query, needed, 1f / needed.size());
+        }
         if (query.mode() == Mode.ANY) {
             return needOfAny(query);
         }

@@ -81,7 +81,7 @@ public final class Checker {
     public void againstContacts(QueryRecord exchange) {
         for (ReceivedPage page : exchange.pages()) {
             int[] indexes = roster.resolve(page.answer().rows());
-            freshness.check(exchange.request().query().range(), page, indexes);
+            freshness.check(exchange.request().query(), page, indexes);
             monotonic.checkReadings(page, indexes);
             labels.checkEvidence(exchange.request().query(), page, indexes);
         }

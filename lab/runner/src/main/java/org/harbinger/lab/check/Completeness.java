@@ -54,6 +54,9 @@ final class Completeness {
         if (fault == null && !query.mode().isRanked()) {
             fault = faultInTotals(exchange);
         }
+        if (fault == null && !query.sensors().isEmpty()) {
+            fault = faultInUnknown(exchange);
+        }
         if (fault == null && query.mode() == Mode.GROUPS) {
             fault = faultInGroups(exchange, sensors.getFirst());
         }
@@ -122,6 +125,18 @@ final class Completeness {
         return fits ? null : "in_scope is " + counts.inScope() + ", not " + least + " to " + most;
     }
 
+    /** No registered sensor is called unknown, even in an incomplete answer. */
+    private @Nullable String faultInUnknown(QueryRecord exchange) {
+        List<String> unknown = Objects.requireNonNullElse(
+                exchange.pages().getFirst().answer().extras().unknown(), List.of());
+        return IntStream.of(scope(exchange, 0).certain())
+                .mapToObj(roster.sensors()::id)
+                .filter(unknown::contains)
+                .findFirst()
+                .map(id -> id + " is registered, and is called unknown")
+                .orElse(null);
+    }
+
     /** Each group counts exactly its own sensors, and has one of them as its best. Without a limit, every sensor is in a group. */
     private @Nullable String faultInGroups(QueryRecord exchange, int[] rows) {
         Answer answer = exchange.pages().getFirst().answer();
@@ -178,7 +193,7 @@ final class Completeness {
     private Members scope(QueryRecord exchange, long slackMillis) {
         Query query = exchange.request().query();
         long fromMillis = exchange.askedMillis() - slackMillis;
-        return roster.scope(query.kind(), query.area(), fromMillis, exchange.endedMillis());
+        return roster.scope(query, fromMillis, exchange.endedMillis());
     }
 
     Verdict verdict() {

@@ -1,8 +1,9 @@
 package org.harbinger.lab.check;
 
 import org.harbinger.api.Label;
-import org.harbinger.api.Range;
+import org.harbinger.api.Query;
 import org.harbinger.api.Rows;
+import org.harbinger.lab.evidence.Levels;
 import org.harbinger.lab.evidence.LoggedContact;
 import org.harbinger.lab.evidence.ReceivedPage;
 import org.jspecify.annotations.Nullable;
@@ -27,13 +28,13 @@ final class Freshness {
         this.readings = readings;
     }
 
-    void check(Range range, ReceivedPage page, int[] sensors) {
+    void check(Query query, ReceivedPage page, int[] sensors) {
         Rows rows = page.answer().rows();
         for (int row = 0; row < sensors.length; row++) {
             if (rows.label(row) == Label.VERIFIED_MATCH) {
                 findings.countCase();
                 LoggedContact contact = sensors[row] < 0 ? null : readings.find(sensors[row], rows.seq(row));
-                String fault = faultIn(range, page, row, contact);
+                String fault = faultIn(query, page, row, contact);
                 if (fault != null) {
                     String entry = rows.id(row) + " #" + rows.seq(row);
                     findings.violation(() -> entry + ", verified at " + page.sentMillis() + ", " + fault);
@@ -42,13 +43,13 @@ final class Freshness {
         }
     }
 
-    private @Nullable String faultIn(Range range, ReceivedPage page, int row, @Nullable LoggedContact contact) {
+    private @Nullable String faultIn(Query query, ReceivedPage page, int row, @Nullable LoggedContact contact) {
         double shown = page.answer().rows().value(row);
         if (contact == null) {
             return "is not in the contact log";
         }
-        if (!ReadingBook.agrees(contact, shown) || !range.contains(contact.value())) {
-            return "read " + contact.value() + " and shows " + shown + ", for " + range;
+        if (!ReadingBook.agrees(contact, shown) || !Levels.matches(query, contact.sensor(), contact.value())) {
+            return "read " + contact.value() + " and shows " + shown + ", for " + query.range();
         }
         long ageMillis = page.sentMillis() - contact.timeMillis();
         if (ageMillis > LIMIT_MILLIS + ROUNDING_MILLIS) {

@@ -13,6 +13,7 @@ import org.harbinger.api.LaterTime;
 import org.harbinger.api.Query;
 import org.harbinger.api.Rows;
 import org.harbinger.lab.evidence.FaultLog;
+import org.harbinger.lab.evidence.Levels;
 import org.harbinger.lab.evidence.LoggedContact;
 import org.harbinger.lab.evidence.ReceivedPage;
 import org.harbinger.lab.evidence.Roster;
@@ -130,6 +131,9 @@ final class Labels {
         if (chance < 0 || chance > 1 || !follows(label, chance, query)) {
             return "which its probability does not allow";
         }
+        if (label != Label.UNCHECKED && !Levels.hasRange(query, sensor)) {
+            return "though it has no bound of its own";
+        }
         if (label == Label.VERIFIED_MATCH && query.later() != null) {
             return "though no reading can verify a later time";
         }
@@ -183,7 +187,8 @@ final class Labels {
                 && own.equals(newest)
                 && own.timeMillis() > historyEndMillis
                 && hasAge(rows, row)
-                && isTooSure(query, page, rows.probability(row), rows.value(row), ageMillis(rows, row) + 1000)) {
+                && isTooSure(
+                        query, sensor, page, rows.probability(row), rows.value(row), ageMillis(rows, row) + 1000)) {
             return "against its own reading of " + own.value() + " at " + own.timeMillis();
         }
         if (rows.label(row) != Label.PREDICTED_MATCH && rows.label(row) != Label.REJECTED) {
@@ -227,14 +232,20 @@ final class Labels {
                 && known.receivedMillis() < page.askedMillis()
                 && known.datedMillis() > historyEndMillis
                 && !roster.isWrittenTo(newest.sensor(), known.datedMillis(), page.receivedMillis())
-                && isTooSure(query, page, chance, newest.value(), page.receivedMillis() - known.datedMillis());
+                && isTooSure(
+                        query,
+                        newest.sensor(),
+                        page,
+                        chance,
+                        newest.value(),
+                        page.receivedMillis() - known.datedMillis());
     }
 
     private static boolean isTooSure(
-            Query query, ReceivedPage page, float chance, double value, long mostAgeNowMillis) {
+            Query query, int sensor, ReceivedPage page, float chance, double value, long mostAgeNowMillis) {
         long leadMillis = page.answer().forecastForMillis().orElse(0) - page.askedMillis();
         long mostAgeMillis = mostAgeNowMillis + Math.max(0, leadMillis);
-        double against = query.range().contains(value) ? 1 - chance : chance;
+        double against = Levels.matches(query, sensor, value) ? 1 - chance : chance;
         return (mostAgeMillis <= FRESH_MILLIS && against > MOST_AGAINST_FRESH + ROUNDING)
                 || (mostAgeMillis <= MOMENT_MILLIS && against > MOST_AGAINST_A_MOMENT + ROUNDING);
     }

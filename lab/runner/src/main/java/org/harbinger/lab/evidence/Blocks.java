@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.harbinger.api.Attributes;
+import org.harbinger.field.scenario.Scenario;
 import org.harbinger.field.world.World;
 
 /** Parking bays belong to blocks: the S2 cells of level 17, about 70 m wide, in which they were first registered. A busy one has about ten. */
@@ -35,10 +36,17 @@ public final class Blocks {
         return blocks;
     }
 
-    /** What a sensor is registered with. Only a scenario that asks for groups pays for the attribute. */
+    /** What a sensor is registered with: its block, and its one of the {@link Levels}. Only a scenario that asks about them pays for them. */
     public static Attributes attributes(World world, int sensor) {
-        boolean asked = world.scenario().traffic().queries().stream()
-                .anyMatch(line -> line.mode().equals("groups"));
-        return asked ? Attributes.of(Map.of(KEY, of(new CitySensors(world.city()), sensor))) : Attributes.NONE;
+        Attributes attributes = Attributes.NONE;
+        for (Scenario.QuerySpec line : world.scenario().traffic().queries()) {
+            if (line.mode().equals("groups")) {
+                attributes = attributes.with(Map.of(KEY, of(new CitySensors(world.city()), sensor)));
+            }
+            if (line.hasOwnMin()) {
+                attributes = attributes.with(Map.of(Levels.KEY, Levels.textOf(sensor)));
+            }
+        }
+        return attributes;
     }
 }

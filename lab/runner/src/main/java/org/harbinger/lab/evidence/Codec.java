@@ -9,12 +9,14 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Area;
+import org.harbinger.api.AskedSensor;
 import org.harbinger.api.Attributes;
 import org.harbinger.api.Counts;
 import org.harbinger.api.Extras;
 import org.harbinger.api.Label;
 import org.harbinger.api.LaterTime;
 import org.harbinger.api.Mode;
+import org.harbinger.api.OwnBounds;
 import org.harbinger.api.Query;
 import org.harbinger.api.Range;
 import org.harbinger.api.Reach;
@@ -182,6 +184,8 @@ final class Codec {
         writeOptional(out, later == null ? OptionalLong.empty() : OptionalLong.of(later.millis()));
         out.writeBoolean(later != null && later.isRelative());
         out.writeDouble(query.slackMeters());
+        out.writeBoolean(query.ownBounds().isEmpty());
+        writeTexts(out, query.sensors().stream().map(AskedSensor::id).toList());
     }
 
     private static Query readQuery(DataInput in) throws IOException {
@@ -198,10 +202,30 @@ final class Codec {
         int maxAgeSeconds = in.readInt();
         OptionalLong laterMillis = readOptional(in);
         boolean isRelative = in.readBoolean();
-        query = query.withSlackMeters(in.readDouble());
+        query = query.withSlackMeters(in.readDouble())
+                .withOwnBounds(in.readBoolean() ? OwnBounds.NONE : OwnBounds.atLeast(Levels.KEY));
+        Range range = query.range();
+        List<AskedSensor> sensors =
+                readTexts(in).stream().map(id -> AskedSensor.of(id, range)).toList();
+        query = sensors.isEmpty() ? query : query.withSensors(sensors);
         return (query.mode() == Mode.GROUPS ? query.withGroupBy(Blocks.KEY) : query)
                 .withMaxAgeSeconds(maxAgeSeconds == 0 ? null : maxAgeSeconds)
                 .withLater(laterMillis.isEmpty() ? null : new LaterTime(isRelative, laterMillis.getAsLong()));
+    }
+
+    private static void writeTexts(DataOutput out, List<String> texts) throws IOException {
+        out.writeInt(texts.size());
+        for (String text : texts) {
+            out.writeUTF(text);
+        }
+    }
+
+    private static List<String> readTexts(DataInput in) throws IOException {
+        List<String> texts = new ArrayList<>();
+        for (int left = in.readInt(); left > 0; left--) {
+            texts.add(in.readUTF());
+        }
+        return texts;
     }
 
     private static void writeOptional(DataOutput out, OptionalLong number) throws IOException {
@@ -254,9 +278,10 @@ final class Codec {
             writeDoubles(out, group.lat(), group.lon(), group.distanceMeters());
             out.writeInt(group.best());
         }
+        writeTexts(out, Objects.requireNonNullElse(answer.extras().unknown(), List.of()));
     }
 
-    private static Extras readGroups(DataInput in) throws IOException {
+    private static Extras readExtras(DataInput in) throws IOException {
         List<SensorGroup> groups = new ArrayList<>();
         for (int left = in.readInt(); left > 0; left--) {
             String key = in.readUTF();
@@ -270,7 +295,8 @@ final class Codec {
                     in.readDouble(),
                     in.readInt()));
         }
-        return Extras.NONE.withGroups(groups);
+        List<String> unknown = readTexts(in);
+        return Extras.NONE.withGroups(groups).withUnknown(unknown.isEmpty() ? null : unknown);
     }
 
     private static Answer readAnswer(DataInput in) throws IOException {
@@ -292,7 +318,7 @@ final class Codec {
                         cursor.isEmpty() ? null : cursor,
                         in.readLong())
                 .withForecastFor(readOptional(in))
-                .withExtras(readGroups(in));
+                .withExtras(readExtras(in));
     }
 
     private static void writeRows(DataOutput out, Rows rows) throws IOException {

@@ -13,6 +13,8 @@ import java.util.function.IntToDoubleFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.harbinger.api.Area;
+import org.harbinger.api.AskedSensor;
+import org.harbinger.api.Query;
 import org.harbinger.api.Rows;
 
 /**
@@ -75,6 +77,25 @@ public final class Roster {
     }
 
     /** The scope of a query that ran from {@code fromMillis} to {@code toMillis}. */
+    public Members scope(Query query, long fromMillis, long toMillis) {
+        if (query.sensors().isEmpty()) {
+            return scope(query.kind(), query.area(), fromMillis, toMillis);
+        }
+        Members members = new Members();
+        for (AskedSensor asked : query.sensors()) {
+            int sensor = sensors.indexOf(asked.id());
+            test(
+                    sensor,
+                    written.get(sensor) ? historyOf(sensor) : List.of(initial(sensor)),
+                    Area.EVERYWHERE,
+                    fromMillis,
+                    toMillis,
+                    members);
+        }
+        return members;
+    }
+
+    /** The same for an area. */
     public Members scope(String kind, Area area, long fromMillis, long toMillis) {
         Question question = new Question(kind, area, fromMillis, toMillis);
         Members known = lastScope.get(question);

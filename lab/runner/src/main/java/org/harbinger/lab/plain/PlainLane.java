@@ -118,7 +118,7 @@ final class PlainLane implements Lane {
 
         @Override
         public void writeTo(ByteBuf request) {
-            byte[] body = SearchBody.of(page.area());
+            byte[] body = SearchBody.of(page);
             String head = (body.length == 0 ? "GET " : "POST ") + SearchUrl.of(page)
                     + " HTTP/1.1\r\nhost: " + server.getRawAuthority() + "\r\n" + commonHeaders
                     + (key == null ? "" : "x-api-key: " + key + "\r\n")

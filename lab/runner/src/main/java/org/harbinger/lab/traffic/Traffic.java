@@ -77,7 +77,7 @@ public final class Traffic implements Iterator<PlannedQuery> {
         this.slot = slot;
         jumps = new JumpWatch(city);
         places = new QueryPlaces(city, scenario.traffic().placeSkew());
-        mix = new Mix(scenario.traffic().queries(), places);
+        mix = new Mix(scenario.traffic().queries(), places, city);
         sampledClients = (int) Math.ceil(sampleShare * scenario.traffic().clients());
         fromNanos = fromMillis * NANOS_PER_MILLI;
         toNanos = toMillis * NANOS_PER_MILLI;
@@ -200,7 +200,9 @@ public final class Traffic implements Iterator<PlannedQuery> {
             int place = places.draw(random);
             Mix.Drawn drawn = mix.draw(place, random);
             Query query = drawn.query();
-            boolean listsCity = query.mode() == Mode.RELIABLE && query.area() instanceof Area.Everywhere;
+            boolean listsCity = query.mode() == Mode.RELIABLE
+                    && query.area() instanceof Area.Everywhere
+                    && query.sensors().isEmpty();
             if (listsCity && slot.index() == 0 && dueNanos >= nextCensusNanos) {
                 nextCensusNanos = dueNanos + CENSUS_GAP_NANOS;
                 return from(query, Origin.CENSUS, place, drawn.app());

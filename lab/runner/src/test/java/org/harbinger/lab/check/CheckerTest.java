@@ -7,18 +7,25 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Area;
+import org.harbinger.api.AskedSensor;
 import org.harbinger.api.Counts;
+import org.harbinger.api.Extras;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Label;
 import org.harbinger.api.LaterTime;
 import org.harbinger.api.Mode;
+import org.harbinger.api.OwnBounds;
 import org.harbinger.api.Query;
 import org.harbinger.api.Reach;
+import org.harbinger.api.Range;
 import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
+import org.harbinger.api.SensorGroup;
 import org.harbinger.lab.evidence.FaultLog;
+import org.harbinger.lab.evidence.Levels;
 import org.harbinger.lab.evidence.LoggedContact;
 import org.harbinger.lab.evidence.QueryRecord;
 import org.harbinger.lab.evidence.ReadBack;
@@ -87,6 +94,18 @@ class CheckerTest {
         }
 
         @Test
+        void holdsEachSensorToItsOwnBound() {
+            Query own = Query.of("bike-dock", ONE.area(), Range.UNBOUNDED, Mode.RELIABLE)
+                    .withOwnBounds(OwnBounds.atLeast(Levels.KEY));
+            read(1000, 1, 1);
+            checker.exchange(exchange(own, 2000, verified(0, 1, 1, 6000)));
+            assertKept();
+            read(3000, 2, 0);
+            checker.exchange(exchange(own, 4000, verified(0, 2, 0, 8000)));
+            assertBroken(checker.promises().freshness(), "read 0.0");
+        }
+
+        @Test
         void catchesAReadingThatWasNeverTaken() {
             checker.contact(new LoggedContact(1000, 0, 0, 1, Double.NaN, false));
             checker.exchange(exchange(ONE, 2000, verified(0, 1, 7, 6000)));
@@ -117,6 +136,40 @@ class CheckerTest {
         void catchesADroppedSensor() {
             checker.exchange(exchange(THREE, 0, predicted(0), predicted(2)));
             assertBroken(checker.promises().completeness(), "d1 is missing");
+        }
+
+        @Test
+        void catchesASensorThatASearchByIdDropsOrCallsUnknown() {
+            Query byId = Query.of("bike-dock", Area.EVERYWHERE, ONE.range(), Mode.RELIABLE)
+                    .withSensors(Stream.of("d2", "d7", "d10")
+                            .map(id -> AskedSensor.of(id, ONE.range()))
+                            .toList());
+            checker.exchange(exchange(byId, 0, predicted(2), predicted(7)));
+            assertKept();
+            checker.exchange(exchange(byId, 0, predicted(2)));
+            assertBroken(checker.promises().completeness(), "d7 is missing");
+
+            Answer unsure = answer(true, predicted(2))
+                    .lacking(List.of(around(7)))
+                    .withExtras(Extras.NONE.withUnknown(List.of("d7")));
+            checker.exchange(QueryRecord.of(request(0, byId), 0, unsure, 10));
+            assertThat(checker.promises().completeness().examples().getLast()).contains("d7 is registered");
+        }
+
+        @Test
+        void catchesAGroupThatHasLostASensor() {
+            for (int inGroup : new int[] {3, 2}) {
+                assertKept();
+                SensorGroup group = new SensorGroup(null, 0.9f, 1, new Counts(0, inGroup, 0, 0), 0, 0, 0, 0);
+                Answer answer = new Answer(
+                        new Counts(0, 3, 0, 0), 1, answer(true, predicted(0)).rows(), true, List.of(), null, 0);
+                checker.exchange(QueryRecord.of(
+                        request(0, first(3, Mode.GROUPS).withLimit(1)),
+                        0,
+                        answer.withExtras(Extras.NONE.withGroups(List.of(group))),
+                        10));
+            }
+            assertBroken(checker.promises().completeness(), "counts 2 sensors");
         }
 
         @Test

@@ -9,9 +9,11 @@ import java.util.List;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Area;
 import org.harbinger.api.Counts;
+import org.harbinger.api.Extras;
 import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
 import org.harbinger.api.Rows;
+import org.harbinger.api.SensorGroup;
 import org.harbinger.field.world.Jump;
 import org.harbinger.lab.evidence.FaultLog;
 import org.harbinger.lab.evidence.LoggedContact;
@@ -90,6 +92,37 @@ class ScorerTest implements GroundTruth {
         scorer.add(exchange(first(9, Mode.TOP).withLimit(2), 0, predicted(0), predicted(5), predicted(2)));
         assertThat(docks().errors().missedShare()).isEqualTo(0.5);
         assertThat(docks().errors().falseShare()).isZero();
+    }
+
+    @Test
+    void takesAnyMatchForAnyButCountsAShortAnswerAndTheDistance() {
+        values[1] = 0;
+        Query any = first(9, Mode.ANY).withLimit(2);
+        scorer.add(exchange(any, 0, predicted(0), predicted(4)));
+        assertThat(docks().errors().missedShare()).isZero();
+        assertThat(scorer.score()
+                        .kinds()
+                        .get("bike-dock any")
+                        .form()
+                        .fartherMeters()
+                        .fraction())
+                .isCloseTo(111.2, within(0.1));
+        scorer.add(exchange(any, 0, predicted(1)));
+        assertThat(docks().errors().missedShare()).isEqualTo(0.25);
+        assertThat(docks().errors().falseShare()).isCloseTo(1 / 3.0, within(1e-9));
+    }
+
+    @Test
+    void judgesAGroupByWhetherAnyOfItsSensorsMatches() {
+        SensorGroup group = new SensorGroup(null, 0.75f, 1, new Counts(0, 1, 0, 1), 0, 0, 0, 0);
+        Answer answer = answer(true, predicted(0)).withExtras(Extras.NONE.withGroups(List.of(group)));
+        for (int taken = 0; taken < 2; taken++) {
+            values[taken] = 0;
+            scorer.add(QueryRecord.of(request(0, first(2, Mode.GROUPS)), 0, answer, 10));
+        }
+        Score.OfKind groups = scorer.score().kinds().get("bike-dock groups");
+        assertThat(groups.errors().falseShare()).isEqualTo(0.5);
+        assertThat(groups.form().blockBrier().fraction()).isEqualTo((0.25 * 0.25 + 0.75 * 0.75) / 2);
     }
 
     @Test
