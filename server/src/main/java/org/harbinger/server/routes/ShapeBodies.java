@@ -15,8 +15,8 @@ import org.harbinger.wire.SensorsBody;
 public record ShapeBodies(IndexNode node, ShapeIntake intake) {
 
     /** A large shape can take seconds, so its caller is judged again afterwards. */
-    CompletableFuture<DrawnArea> read(Request request) {
-        return intake.read(request.body(), SearchBody::parse, request.caller(), node.queueOf(request.loop()))
+    CompletableFuture<DrawnArea> read(Request request, byte[] body) {
+        return intake.read(body, SearchBody::parse, request.caller(), node.queueOf(request.loop()))
                 .thenApply(area -> {
                     request.requireStillAllowed();
                     return area;
@@ -24,11 +24,11 @@ public record ShapeBodies(IndexNode node, ShapeIntake intake) {
     }
 
     /** The same for a search by id. */
-    CompletableFuture<Query> readSensors(Request request) {
+    CompletableFuture<Query> readSensors(Request request, byte[] body) {
         Parameters given = request.parameters();
         return intake.parse(
-                        request.body(),
-                        body -> SearchUrl.parse(given, SensorsBody.parse(body, given)),
+                        body,
+                        bytes -> SearchUrl.parse(given, SensorsBody.parse(bytes, given)),
                         request.caller(),
                         node.queueOf(request.loop()))
                 .thenApply(query -> {

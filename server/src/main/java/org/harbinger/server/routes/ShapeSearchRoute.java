@@ -24,10 +24,11 @@ public record ShapeSearchRoute(SearchRoute searches, ShapeBodies shapes) impleme
 
     @Override
     public CompletableFuture<Reply> handle(Request request) {
-        if (SensorsBody.isOne(request.body())) {
-            return shapes.readSensors(request).thenCompose(query -> searches.search(request, query));
+        byte[] body = request.body();
+if (SensorsBody.isOne(body)) {
+            return shapes.readSensors(request, body).thenCompose(query -> searches.search(request, query));
         }
-        return shapes.read(request)
+        return shapes.read(request, body)
                 .thenCompose(area -> searches.search(request, SearchUrl.parse(request.parameters(), area)));
     }
 }

@@ -1,5 +1,7 @@
 package org.harbinger.lab.replay;
 
+import org.harbinger.wire.SensorsBody;
+
 import java.net.URI;
 import java.time.Duration;
 import java.util.Arrays;
@@ -131,6 +133,9 @@ final class SimTransport implements Transport {
 
     private static Query queryOf(Line.Message message) {
         Parameters parameters = Url.parse(message.target()).parameters();
+        if (SensorsBody.isOne(message.body())) {
+            return SearchUrl.parse(parameters, SensorsBody.parse(message.body(), parameters));
+        }
         return message.body().length == 0
                 ? SearchUrl.parse(parameters)
                 : SearchUrl.parse(parameters, SearchBody.parse(message.body()));
