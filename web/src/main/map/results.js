@@ -100,7 +100,7 @@ export class Results {
     const { gte = -Infinity, lte = Infinity } = this.query;
     if (label !== "unchecked" || reason !== "not-waited" || !reading) return label === "verified-match";
     const fresh = Date.parse(this.answer.sent_at) - Date.parse(reading.taken_at) <= VERIFIED_MS;
-    return fresh && reading.value >= gte && reading.value <= lte;
+    return fresh && reading.value >= +gte && reading.value <= +lte;
   }
 
   /** @param {(sensor: Candidate) => void} onSensor */

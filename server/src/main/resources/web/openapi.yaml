@@ -960,7 +960,7 @@ components:
         features: {type: array, items: {$ref: "#/components/schemas/Feature"}}
         candidates: {type: array, items: {$ref: "#/components/schemas/Candidate"}, description: "The sensors that are not rejected. Only top and any put them in rank order."}
         rejected: {type: array, items: {$ref: "#/components/schemas/Rejected"}}
-        groups: {type: array, items: {$ref: "#/components/schemas/SensorGroup"}, description: "For mode=groups, in place of candidates and rejected. The nearest comes first, or the likeliest in an area without distances. In GeoJSON they are the features' properties."}
+        groups: {type: array, items: {$ref: "#/components/schemas/SensorGroup"}, description: "For mode=groups, in place of candidates and rejected. The nearest comes first, or the likeliest in an area without distances. In GeoJSON each is the properties of a feature without an id, which this schema does not describe."}
         probability: {type: [number, "null"], minimum: 0, maximum: 1, description: "For a count with at_least: the chance of at least so many matches. Null if too few sensors have any evidence."}
         counts: {$ref: "#/components/schemas/Counts"}
         expected_matches: {type: number, description: "The sum of the probabilities behind the counts"}

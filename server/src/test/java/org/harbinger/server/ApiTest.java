@@ -153,6 +153,32 @@ class ApiTest {
     }
 
     @Test
+    void groupsTripsAndOwnBoundsAreAnsweredAsDescribed() throws Exception {
+        for (int i = 0; i < 3; i++) {
+            ok(
+                    "PUT",
+                    "/v1/sensors/form-" + i,
+                    "{'kind':'air-monitor','gateway':'g','lat':-40,'lon':30.0" + i + ",'attributes':{'block':'b" + i % 2
+                            + "','level':'9'}}");
+        }
+        String near = "/v1/search?kind=air-monitor&lat=-40&lon=30&radius=9km&demand=none&gte=@level";
+        JsonNode groups = ok("GET", near + "&mode=groups&group_by=block", "");
+        assertThat(groups.findValuesAsString("key")).containsExactly("b0", "b1");
+
+        assertThat(ok("GET", near + "&mode=count&at_least=4", "")
+                        .path("probability")
+                        .doubleValue())
+                .isZero();
+        assertThat(ok("GET", near + "&mode=any&where.blok.in=b0,b1", "").path("warnings"))
+                .hasSize(1);
+
+        JsonNode trip =
+                ok("POST", "/v1/search?gte=1&wait_ms=0", "{'sensors':[{'id':'form-2','in_s':60},{'id':'none'}]}");
+        assertThat(trip.findValuesAsString("id")).containsExactly("form-2");
+        assertThat(trip.path("unknown").toString()).isEqualTo("[\"none\"]");
+    }
+
+    @Test
     void aRouteOrAPolygonIsSearchedInEveryFormatAndPage() throws Exception {
         for (int i = 0; i < 5; i++) {
             ok("PUT", "/v1/sensors/on-route-" + i, "{'kind':'air-monitor','gateway':'g','lat':0,'lon':20.0" + i + "}");

@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import org.harbinger.wire.Json;
 import org.harbinger.wire.Url;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.BooleanNode;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.dataformat.yaml.YAMLMapper;
 
@@ -22,7 +23,8 @@ final class OpenApi {
 
     OpenApi(String yaml) {
         document = new YAMLMapper().readTree(yaml);
-        document.at("/components/schemas").forEach(schema -> ((ObjectNode) schema).put("additionalProperties", false));
+        document.at("/components/schemas")
+                .forEach(schema -> ((ObjectNode) schema).putIfAbsent("additionalProperties", BooleanNode.FALSE));
     }
 
     /** The query parameters of each operation, by method and path. */

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import tools.jackson.databind.JsonNode;
 
 class NewFormsWireTest {
     private static final Query USUAL = Query.of("k", Area.EVERYWHERE, Range.atLeast(5), Mode.RELIABLE);
@@ -125,6 +126,10 @@ class NewFormsWireTest {
                 .withExtras(Extras.NONE.withGroups(groups))
                 .countedUntil(2_000_000_000L);
 
+        JsonNode features = Json.MAPPER.readTree(text(Format.GEOJSON, answer)).path("features");
+        assertThat(features.at("/0/geometry/coordinates/1").doubleValue()).isEqualTo(51.5);
+        assertThat(features.at("/1/properties/best/label").stringValue()).isEqualTo("rejected");
+
         Answer received = sent(format, GROUPS, answer);
         assertThat(received.extras().groups())
                 .extracting(group -> group.with(
@@ -210,11 +215,21 @@ class NewFormsWireTest {
                 .hasMessageContaining("at most 1000");
     }
 
+    private static String text(Format format, Answer groups) {
+        Bytes out = encoded(format, GROUPS, groups);
+        return new String(out.array(), 0, out.size(), StandardCharsets.UTF_8);
+    }
+
     private static Answer sent(Format format, Query query, Answer answer) throws MalformedAnswerException {
+        Bytes out = encoded(format, query, answer);
+        return AnswerDecoder.decode(format, query, out.array(), out.size(), 0);
+    }
+
+    private static Bytes encoded(Format format, Query query, Answer answer) {
         Bytes out = new Bytes();
         AnswerEncoder encoder = new AnswerEncoder(format, query, answer, 0);
         encoder.nextPiece(out, Integer.MAX_VALUE);
         encoder.appendTail(out, () -> 0, () -> 0);
-        return AnswerDecoder.decode(format, query, out.array(), out.size(), 0);
+        return out;
     }
 }

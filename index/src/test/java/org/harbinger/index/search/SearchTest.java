@@ -310,7 +310,8 @@ class SearchTest {
         List<Sensor> sensors = cluster.register(9_000);
         // A top has all its forecasts after one step, and must not give back a scope that it never kept.
         for (int i = 0; i < 20; i++) {
-            cluster.search("s0", Query.of(KIND, CITY, Range.atLeast(5), Mode.TOP).withWaitMillis(0));
+            cluster.search(
+                    "s0", Query.of(KIND, CITY, Range.atLeast(5), Mode.TOP).withWaitMillis(0));
         }
         List<Area> areas = List.of(CITY, new Area.Box(-0.2, 51.45, -0.1, 51.55), new Area.Circle(51.5, -0.125, 500));
 

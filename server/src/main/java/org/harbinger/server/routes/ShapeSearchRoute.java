@@ -25,7 +25,7 @@ public record ShapeSearchRoute(SearchRoute searches, ShapeBodies shapes) impleme
     @Override
     public CompletableFuture<Reply> handle(Request request) {
         byte[] body = request.body();
-if (SensorsBody.isOne(body)) {
+        if (SensorsBody.isOne(body)) {
             return shapes.readSensors(request, body).thenCompose(query -> searches.search(request, query));
         }
         return shapes.read(request, body)

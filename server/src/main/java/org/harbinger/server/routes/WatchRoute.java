@@ -61,8 +61,8 @@ public final class WatchRoute {
                         .contains(name))
                 .toArray(String[]::new);
         Route.OnLoop plain = request -> open(request, SearchUrl.parse(request.parameters()));
-        Route.OnLoop drawn = request ->
-                shapes.read(request, request.body()).thenCompose(area -> open(request, SearchUrl.parse(request.parameters(), area)));
+        Route.OnLoop drawn = request -> shapes.read(request, request.body())
+                .thenCompose(area -> open(request, SearchUrl.parse(request.parameters(), area)));
         return List.of(
                 Route.onLoop("GET " + WatchEncoder.PATH, Route.Access.APP, plain)
                         .taking(parameters),

@@ -1,7 +1,5 @@
 package org.harbinger.lab.replay;
 
-import org.harbinger.wire.SensorsBody;
-
 import java.net.URI;
 import java.time.Duration;
 import java.util.Arrays;
@@ -31,6 +29,7 @@ import org.harbinger.wire.Parameters;
 import org.harbinger.wire.Problem;
 import org.harbinger.wire.SearchBody;
 import org.harbinger.wire.SearchUrl;
+import org.harbinger.wire.SensorsBody;
 import org.harbinger.wire.Url;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
