@@ -35,8 +35,11 @@ final class ThreadScopes {
         current = spare == null ? new Scope() : spare;
     }
 
-    /** Makes a scope that was kept the {@link #current} one again. */
+    /** Makes a scope that was kept the {@link #current} one again. If it is that already it must not become a spare too. */
     void giveBack(Scope kept) {
+        if (kept.equals(current)) {
+            return;
+        }
         if (spares.size() < MOST_SPARES && spareBytes + current.heapBytes() <= MOST_SPARE_BYTES) {
             spares.add(current);
             spareBytes += current.heapBytes();

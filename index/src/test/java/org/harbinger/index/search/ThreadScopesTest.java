@@ -21,6 +21,13 @@ class ThreadScopesTest {
     }
 
     @Test
+    void givingBackAScopeThatWasNeverKeptDoesNotLendItTwice() {
+        scopes.giveBack(scopes.current());
+
+        assertThat(holdAndGiveBack(3, 1)).doesNotHaveDuplicates();
+    }
+
+    @Test
     void itKeepsOnlyAFewMegabytes() {
         List<Scope> first = holdAndGiveBack(12, 200_000);
 
