@@ -24,6 +24,12 @@ public final class EnoughMatches {
     private static final double NEGLIGIBLE = 1e-9;
     private static final double LEAST_DOUBT = 1e-4;
 
+    /**
+     * A forecast is never nearer than 0.0001 to 0 or 1, even for a value that cannot occur. Those two chances count as certain, or a city's
+     * worth of them would make such a value likely. This lies between the first and the next, 0.0002.
+     */
+    private static final double END_OF_SCALE = 1.5 * LEAST_DOUBT;
+
     private final DoubleArrayList chances = new DoubleArrayList();
     private final IntArrayList counts = new IntArrayList();
     private long possible;
@@ -34,9 +40,11 @@ public final class EnoughMatches {
         if (Double.isNaN(chance)) {
             unknown += sensors;
         } else if (chance > 0 && sensors > 0) {
-            chances.add(Math.min(chance, 1 - NEGLIGIBLE));
-            counts.add(sensors);
             possible += sensors;
+            if (chance > END_OF_SCALE) {
+                chances.add(chance < 1 - END_OF_SCALE ? chance : 1 - NEGLIGIBLE);
+                counts.add(sensors);
+            }
         }
     }
 

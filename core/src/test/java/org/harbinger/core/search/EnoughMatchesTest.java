@@ -9,6 +9,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.harbinger.core.forecast.Forecaster;
 import org.junit.jupiter.api.Test;
 
 class EnoughMatchesTest {
@@ -33,6 +34,27 @@ class EnoughMatchesTest {
         assertThat(of(0.9, Double.NaN).probability(1, 0)).isCloseTo(0.9f, within(1e-6f));
         assertThat(of(0.9, Double.NaN, 0).probability(3, 0)).isZero();
         assertThat(of(0.9999, 0.9999).probability(1, 0)).isEqualTo(0.9999f);
+    }
+
+    @Test
+    void theEndsOfTheScaleDoNotAddUpOverACity() {
+        EnoughMatches none = new EnoughMatches();
+        none.add(Forecaster.LEAST_DOUBT, 14_000);
+        assertThat(none.probability(1, 0)).isEqualTo(0.0001f);
+        none.add(0.3, 1);
+        assertThat(none.probability(1, 0)).isCloseTo(0.3f, within(1e-6f));
+        assertThat(none.probability(2, 0)).isEqualTo(0.0001f);
+
+        EnoughMatches all = new EnoughMatches();
+        all.add(1 - Forecaster.LEAST_DOUBT, 14_000);
+        assertThat(all.probability(14_000, 0)).isEqualTo(0.9999f);
+    }
+
+    @Test
+    void smallChancesDoAddUp() {
+        EnoughMatches rare = new EnoughMatches();
+        rare.add(0.0002f, 5_000);
+        assertThat(rare.probability(1, 0)).isCloseTo(0.63f, within(0.01f));
     }
 
     /** The chances of at least 1, 2, 3 and so on add up to the expected number, whichever way they are worked out. */
