@@ -75,6 +75,9 @@ public final class TestCluster {
     /** What each server keeps beside its credentials. */
     public final Map<String, ClusterGeneration> marks = new HashMap<>();
 
+    /** The zones of the servers that start from now on. */
+    public final Map<String, String> zones = new HashMap<>();
+
     /** The cluster versions of the servers that start from now on. */
     public VersionRange speaks;
 
@@ -222,7 +225,13 @@ public final class TestCluster {
                 name,
                 IndexNode.start(
                         host,
-                        new NodeConfig(name, name + ":1", "", "http://" + name, addresses, markOf(name)),
+                        new NodeConfig(
+                                name,
+                                name + ":1",
+                                zones.getOrDefault(name, ""),
+                                "http://" + name,
+                                addresses,
+                                markOf(name)),
                         usual -> new ClusterConfig(
                                         usual.clusterId(),
                                         name,

@@ -1,5 +1,6 @@
 package org.harbinger.cluster.replica;
 
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.harbinger.api.SuspendWatch;
 import org.harbinger.cluster.ClusterConfig;
@@ -21,7 +22,8 @@ record LocalServer(
         SnapshotFiles files,
         SnapshotCopier copier,
         StateMachine.Factory machines,
-        Supplier<Witnesses> witnessSource) {
+        Supplier<Witnesses> witnessSource,
+        LongPredicate keepsDropped) {
     Witnesses witnesses() {
         return witnessSource.get();
     }

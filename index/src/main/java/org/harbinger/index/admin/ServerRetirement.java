@@ -14,6 +14,7 @@ import org.harbinger.index.metadata.Server;
 import org.harbinger.index.metadata.Surveys;
 import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.metadata.wire.Entry;
+import org.harbinger.index.placement.DarkZones;
 import org.harbinger.index.placement.wire.Heartbeat;
 
 /** The two steps that take a server out of the cluster: draining its replicas, and removing its entry. */
@@ -30,6 +31,14 @@ record ServerRetirement(MetadataCache metadata, MetadataWriter writer, Surveys s
         return metadata.serve(deadline -> surveys.of(List.of(name), Service.REPORT, Heartbeat.parser())
                 .thenCompose(reports -> writer.edit(
                         deadline, "server " + name, topology -> removal(topology, name, !reports.isEmpty())))
+                .thenAccept(topology -> {
+                    if (topology.server(name) != null) {
+                        throw new Refusal(
+                                Refusal.Code.CONFLICT,
+                                name
+                                        + " kept its replicas while its zone was away, and is now being drained; remove it once status shows none");
+                    }
+                })
                 // After a power cut the metadata chooses whom to wait for by the newest stored copy.
                 .thenCompose(_ -> Futures.discard(CompletableFuture.anyOf(
                         metadata.flush().exceptionally(_ -> null),
@@ -60,6 +69,9 @@ record ServerRetirement(MetadataCache metadata, MetadataWriter writer, Surveys s
         long replicas = topology.groups().stream()
                 .filter(group -> Diagnosis.isOn(group, name))
                 .count();
+        if (replicas > 0 && !running && DarkZones.keepsPlaces(topology, server)) {
+            return marking(topology, name, true);
+        }
         if (replicas > 0) {
             throw new Refusal(
                     Refusal.Code.CONFLICT,

@@ -13,9 +13,11 @@ import org.harbinger.index.metadata.wire.GroupEntry;
 /** Plans the changes that cannot wait: it replaces the servers of a group that are down, draining or unable to store. */
 final class CopyRepairs {
     private final PlacementDraft layout;
+    private final DarkZones darkZones;
     private boolean urgentCopyWaits;
 
-    CopyRepairs(PlacementDraft layout) {
+    CopyRepairs(PlacementDraft layout, DarkZones darkZones) {
+        this.darkZones = darkZones;
         this.layout = layout;
     }
 
@@ -41,7 +43,7 @@ final class CopyRepairs {
         GroupLoad load = layout.load(group);
         boolean lacksNothing = group.getWantedCount() >= Replicas.SMALLEST_SIZE
                 && layout.available().containsAll(group.getWantedList());
-        if (!group.getCreated() || !load.hasLeader() || lacksNothing) {
+        if (!group.getCreated() || !load.hasLeader() || lacksNothing || darkZones.spares(group, layout)) {
             return;
         }
         List<String> servers = new ArrayList<>(group.getWantedList());

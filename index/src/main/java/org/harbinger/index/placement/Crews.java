@@ -33,9 +33,7 @@ final class Crews {
     private final Map<String, String> zones;
     private final Map<String, Double> speeds = new HashMap<>();
 
-    /** As it would be if no server were down. */
     private final VoterPolicy policy;
-
     private final List<List<String>> crews;
     private final double[] capacities;
     private final Map<String, Integer> numbers = new HashMap<>();
@@ -51,7 +49,7 @@ final class Crews {
     private Crews(PlacementDraft layout, List<List<String>> earlier) {
         this.settings = layout.topology().settings();
         this.zones = zonesOf(layout);
-        this.policy = new VoterPolicy(layout.topology(), List.copyOf(zones.keySet()));
+        this.policy = VoterPolicy.withNoneDown(layout.topology());
         zones.keySet().forEach(server -> speeds.put(server, layout.speedOf(server)));
         int size = Math.max(policy.votersOf(ANY_SHARD), policy.votersOf(GroupEntry.getDefaultInstance()));
         this.crews = new CrewForming(layout, List.copyOf(zones.keySet()), size, this::usualCapacityOf).form(earlier);

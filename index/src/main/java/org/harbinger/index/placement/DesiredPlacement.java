@@ -126,13 +126,22 @@ final class DesiredPlacement {
         boolean mendsZones = actual.zoneSharing(next) < actual.zoneSharing(group.getWantedList());
         if (!newcomers.stream().allMatch(server -> stillFits(actual.headroom(), group, server, mendsZones))) {
             goals.remove(group.getId());
-        } else if (actual.canCopy(group, newcomers) && newcomers.stream().noneMatch(actual::isInSlowStart)) {
+        } else if (mayBegin(actual, group, newcomers)) {
             actual.want(group, next);
             setGoal(actual.group(group.getId()), to);
             if (!growing && actual.hasQueries()) {
                 movedNanos.put(group.getId(), nowNanos);
             }
         }
+    }
+
+    /** Servers that have kept their replicas need not wait for their turn, as they do not after a shorter absence. */
+    private static boolean mayBegin(PlacementDraft actual, GroupEntry group, List<String> newcomers) {
+        List<String> empty = newcomers.stream()
+                .filter(server -> !actual.headroom().holds(group, server))
+                .toList();
+        return empty.isEmpty()
+                || (actual.canCopy(group, empty) && empty.stream().noneMatch(actual::isInSlowStart));
     }
 
     /** A heap may have filled since the goal was set. */

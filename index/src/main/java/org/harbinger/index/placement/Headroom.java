@@ -129,6 +129,12 @@ final class Headroom {
                 .orElse(Long.MAX_VALUE);
     }
 
+    /** Whether the server has a replica of the group, sound or only {@linkplain KeptReplicas kept}. */
+    boolean holds(GroupEntry group, String server) {
+        Heap heap = heaps.get(server);
+        return heap != null && heap.heldBytes.containsKey(group.getId());
+    }
+
     long bytesOf(GroupEntry group) {
         return groupBytes.get(group.getId());
     }

@@ -42,6 +42,16 @@ public final class VoterPolicy {
         this.affordable = safePrefix(mostApart);
     }
 
+    /** As it will be when the servers that are down have returned. */
+    static VoterPolicy withNoneDown(Topology topology) {
+        return new VoterPolicy(
+                topology,
+                topology.servers().stream()
+                        .filter(server -> !server.draining())
+                        .map(Server::name)
+                        .toList());
+    }
+
     static Zones zonesOf(Topology topology) {
         return new Zones(name -> {
             Server server = topology.server(name);

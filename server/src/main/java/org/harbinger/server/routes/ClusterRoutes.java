@@ -91,6 +91,10 @@ public final class ClusterRoutes {
         if (node.isMetadataStuck()) {
             throw new Refusal(Refusal.Code.UNAVAILABLE, "this server is too held up to check keys and tokens");
         }
+        if (node.isRejoining()) {
+            throw new Refusal(
+                    Refusal.Code.UNAVAILABLE, "this server has started, and has yet to get all its copies back");
+        }
         if (request.parameters().flag("caught_up") && !node.isCaughtUp()) {
             throw new Refusal(Refusal.Code.UNAVAILABLE, "some of this server's replicas are still catching up");
         }

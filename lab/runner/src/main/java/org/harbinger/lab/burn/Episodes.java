@@ -27,7 +27,7 @@ final class Episodes {
         this.plan = plan;
         this.log = log;
         this.simulation = replay.rig().simulation();
-        this.fleet = new Fleet(replay.rig(), plan.isWide(), random);
+        this.fleet = new Fleet(replay.rig(), plan, random);
         this.operator = new SimulatedOperator(replay, fleet, plan, random, log);
         this.hangUps = new HangUps(replay, random);
         this.chaos = new Chaos(replay.rig(), fleet, operator, hangUps, random);

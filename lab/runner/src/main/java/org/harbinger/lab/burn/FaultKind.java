@@ -79,10 +79,19 @@ enum FaultKind {
     /** All lose power. The founder starts first, on a copy of its folder from when it was alone. */
     LONE_FOUNDER,
     /** As {@link #LOST_RETURNS}. In a seed with this kind, all the lost servers start after each recovery, and cannot reach the rest. */
-    OLD_CLUSTER;
+    OLD_CLUSTER,
+
+    // Only zoned seeds draw those that follow.
+
+    ZONE_LOSES_POWER,
+    /** A zone's servers reach each other, and no other machine. */
+    ZONE_CUT_OFF;
 
     /** The lowest seed that draws it. Lower ones keep the plans under which some of them once failed. */
     long firstSeed() {
+        if (compareTo(ZONE_LOSES_POWER) >= 0) {
+            return Plan.FIRST_ZONED_SEED;
+        }
         if (compareTo(LONE_FOUNDER) >= 0) {
             return Plan.FIRST_FORKING_SEED;
         }

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 class FleetTest {
     private final Replay replay = BurnTown.replay(BurnTown.scenario(1, 60_000), 5, 1 << 20);
     private final Rig rig = replay.rig();
-    private final Fleet fleet = new Fleet(rig, true, new SplittableRandom(1));
+    private final Fleet fleet = new Fleet(rig, new Plan(Plan.FIRST_WIDE_SEED, List.of()), new SplittableRandom(1));
     private final List<SimServer> servers = List.copyOf(rig.servers());
     private long sensors;
 
