@@ -5,6 +5,7 @@ import static org.harbinger.index.TestCluster.KIND;
 
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.harbinger.api.Label;
@@ -46,7 +47,14 @@ class RebuiltDirectoryTest {
         for (int added = 7; ; added++) {
             Topology metadata = cluster.node().topology();
             for (GroupEntry partition : metadata.directoryGroups()) {
-                lost = List.copyOf(partition.getMembersList());
+                lost = new ArrayList<>(partition.getMembersList());
+                if (!metadataKeepsMajority) {
+                    // Groups in different crews share no server, so the metadata may need losses of its own.
+                    metadata.membersOf(Topology.METADATA_GROUP).stream()
+                            .filter(server -> !partition.getMembersList().contains(server))
+                            .skip(1)
+                            .forEach(lost::add);
+                }
                 sensors = all.stream()
                         .filter(one -> partitionOf(one) == partition.getDirectoryPartition())
                         .filter(one -> shardOf(one).members().stream().noneMatch(lost::contains))
@@ -55,6 +63,7 @@ class RebuiltDirectoryTest {
                         .filter(server -> !lost.contains(server))
                         .count();
                 if ((metadataKeepsMajority ? metadataCopiesLeft >= 2 : metadataCopiesLeft == 1)
+                        && 2 * lost.size() < metadata.servers().size()
                         && sensors.stream().map(this::shardOf).distinct().count() > 1) {
                     return;
                 }
