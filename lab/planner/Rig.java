@@ -39,7 +39,7 @@ public final class Rig {
                 .overridden(Long.parseLong(parts[2]), null)
                 .only(List.of(kind));
         long warmUpMillis = 60_000 * Long.parseLong(parts[3]);
-        Traces recorded = Traces.load(scenario, traces)
+        Traces recorded = Traces.load(scenario, traces.toString().equals("generated") ? null : traces)
                 .only(parts.length > 4 ? Traces.Part.valueOf(parts[4]) : Traces.Part.ALL);
         World world = worldOf(scenario, recorded, warmUpMillis);
         double share = Math.clamp(Double.parseDouble(System.getProperty("scored", "40")) / scenario.traffic().clients(), 0.05, 1);
@@ -91,7 +91,7 @@ public final class Rig {
 
     private static Result play(World world, String kind, Models models, double share, long warmUpMillis, OneShard[] made) {
         int minutes = (int) (world.scenario().durationMillis() / 60_000);
-        return new Harness(world, share, warmUpMillis).run(kind, around -> made[0] = new OneShard(
+        return new Harness(world, share, warmUpMillis, false).run(kind, around -> made[0] = new OneShard(
                 around, models.kind(), sensor -> models.sensors().get(world.city().sensorOf(sensor.id())), minutes));
     }
 
