@@ -28,6 +28,14 @@ class MultiplierTest {
     }
 
     @Test
+    void aYoungShardThatStartsWithHalfThePaymentThatItNeedsIsInsideItsAllowanceAfterThreeHours() {
+        Multiplier multiplier = new Multiplier(Constraint.MISSED, Family.COUNT);
+        run(multiplier, 3, 400, 0);
+
+        assertThat(run(multiplier, 1, 400, 0)).isBetween(0.9 * ALLOWED, ALLOWED);
+    }
+
+    @Test
     void theMarginGrowsWithTheMeasuredVarianceAndNeverTakesTheWholeTolerance() {
         Multiplier steady = new Multiplier(Constraint.HOURLY_MISSED, Family.TWO_STATE);
         Multiplier noisy = new Multiplier(Constraint.HOURLY_MISSED, Family.TWO_STATE);

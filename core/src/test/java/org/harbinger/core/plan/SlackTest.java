@@ -20,7 +20,7 @@ class SlackTest {
         int little = reads(NEAREST.withSlackMeters(25));
         int much = reads(NEAREST.withSlackMeters(200));
 
-        assertThat(little).isLessThan(exact * 9 / 10);
+        assertThat(10 * little).isLessThan(9 * exact);
         assertThat(much).isPositive().isLessThan(little);
     }
 
