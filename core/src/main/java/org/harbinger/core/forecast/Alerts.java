@@ -23,6 +23,8 @@ public final class Alerts {
     private static final float WATCHED_SHARE = 0.08f;
 
     private static final long FADE_MILLIS = 60_000;
+    /** Any reading would show the move as well, so they are read only once their district has had none for this long. It grows as the alert fades. */
+    private static final long UNREAD_MILLIS = 10_000;
     /** For this long after an alert or a turn of its own, a district takes further alerts for the same front. */
     private static final long SAME_FRONT_MILLIS = 300_000;
     /** In neighbours' reads: enough for a read at the ordinary price, and not where reads are scarce. */
@@ -84,6 +86,9 @@ public final class Alerts {
             return 0;
         }
         float waited = (float) Math.abs(nowMillis - alertedMillis) / FADE_MILLIS;
+        if (Math.abs(nowMillis - district.outlook.readMillis()) < UNREAD_MILLIS * (1 + waited)) {
+            return 0;
+        }
         long lot = HashCommon.murmurHash3(nowMillis / FADE_MILLIS + (table.cell(slot) ^ ((long) slot << 32))) >>> 40;
         return lot < WATCHED_SHARE / Maths.square(1 + waited) * (1 << 24) ? WORTH : 0;
     }

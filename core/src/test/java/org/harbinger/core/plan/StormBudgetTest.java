@@ -39,25 +39,41 @@ class StormBudgetTest {
         return town.leader.request(slot, 5 * (float) town.leader.price(), purpose, town.nowMillis, town);
     }
 
-    private int readsInAMinute(int stormBays) {
-        int admitted = 0;
+    /** The planner's own reads count too, each as far as its sensor is in or near the storm. */
+    private double readsInAMinute(int stormBays) {
+        int before = town.contacts.size();
         for (int second = 0; second < MINUTE; second++) {
             town.pass(1);
             for (int tries = 0; tries < 40; tries++) {
-                admitted += request(0, stormBays, Purpose.AHEAD) == null ? 1 : 0;
+                request(0, stormBays, Purpose.AHEAD);
             }
         }
-        return admitted;
+        return town.contacts.stream()
+                .skip(before)
+                .mapToDouble(contact -> town.exposure(contact.slot()))
+                .sum();
     }
 
-    /** A shard that has made no reads yet is taken to make 3 a sensor-hour, and the storm adds 1.5. */
+    /** A shard that has made no reads yet is taken to make 3 a sensor-hour, here and just outside, and the storm adds 1.5. */
     @ParameterizedTest
     @ValueSource(ints = {BAYS / 2, BAYS / 4})
     void aStormCostsInProportionToItsSensorsHoweverManyReadsAreWorthwhile(int stormBays) {
         blow(stormBays);
         readsInAMinute(stormBays);
 
-        assertThat(readsInAMinute(stormBays)).isCloseTo((int) (stormBays * 4.5 / 60), withinPercentage(20));
+        double exposed = IntStream.range(0, BAYS).mapToDouble(town::exposure).sum();
+        assertThat(exposed).isBetween((double) stormBays, stormBays + 2500.0);
+        assertThat(readsInAMinute(stormBays)).isCloseTo((exposed * 3 + stormBays * 1.5) / 60, withinPercentage(20));
+    }
+
+    @Test
+    void sentinelsJustOutsideAStormSpendItsBudget() {
+        blow(BAYS / 4);
+
+        assertThat(IntStream.range(0, 400)
+                        .filter(_ -> request(BAYS / 4 + 100, BAYS / 4 + 500, Purpose.SENTINEL) == null))
+                .hasSizeBetween(20, 60);
+        assertThat(request(0, BAYS / 8, Purpose.AHEAD)).isEqualTo(Reason.BUDGET);
     }
 
     @Test

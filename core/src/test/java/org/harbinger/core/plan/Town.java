@@ -178,6 +178,10 @@ final class Town implements Reads {
         }
     }
 
+    float exposure(int bay) {
+        return forecaster.exposure(bay);
+    }
+
     float chanceFree(int bay) {
         return search.probability(bay, Range.atLeast(1), nowMillis);
     }
