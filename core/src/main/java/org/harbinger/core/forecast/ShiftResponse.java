@@ -24,7 +24,7 @@ abstract sealed class ShiftResponse permits StateShiftResponse, LevelShiftRespon
      * The most weight that a forecast gives to turns which have no {@link Corroboration} near its sensor. That is enough to leave the
      * sensor unchecked, and too little to move the middle of its distribution.
      */
-    private static final float MOST_UNCONFIRMED = 0.3f;
+    static final float MOST_UNCONFIRMED = 0.3f;
 
     private static final long STAGGER_REACH_MILLIS = 150_000;
     private static final float LEAST_CHANCE = 0.02f;

@@ -160,6 +160,7 @@ class StormTest {
         docks.weather = (slot, calm) -> slot < SIZE / 20 ? Math.max(0, calm - 8) : calm;
         docks.run(2 * MINUTE, 10);
         Town gauges = calmTown(Kind.RIVER_GAUGE);
+        gauges.now += 10_000;
         float[] chances = gauges.probabilities(gauges.usualRange());
         byte[] stored = gauges.forecaster.exportShared();
         IntPredicate worthARead = slot -> gauges.forecaster.sharedWorth(slot, gauges.now) > 4;
@@ -174,8 +175,28 @@ class StormTest {
                 .isEmpty();
         assertThat(gauges.probabilities(gauges.usualRange())).isEqualTo(chances);
         assertThat(gauges.forecaster.exportShared()).isEqualTo(stored);
+        IntStream.range(0, SIZE).filter(slot -> slot % 7 == 0).forEach(gauges::read);
+        assertThat(IntStream.range(0, SIZE).filter(worthARead)).isEmpty();
         gauges.run(10 * MINUTE, 3);
         assertThat(IntStream.range(0, SIZE).filter(worthARead)).hasSizeLessThan(10);
+    }
+
+    @Test
+    void searchesFollowATurnFromTheReadingThatConfirmsIt() {
+        Town town = calmTown(Kind.RIVER_GAUGE);
+        town.now += MINUTE;
+        blow(town, (_, calm) -> calm + 8);
+        Range risen = Range.atLeast(town.forecaster.lastValue(9) + 4);
+
+        for (int slot = 0; slot < 8; slot++) {
+            town.now += 250;
+            town.read(slot);
+
+            assertThat(town.probabilities(risen)[9])
+                    .isCloseTo(town.forecaster.probability(9, risen, town.now), within(0.3f));
+        }
+
+        assertThat(town.probabilities(risen)[9]).isGreaterThan(0.7f);
     }
 
     @Test
