@@ -898,7 +898,7 @@ paths:
     get:
       operationId: checkReadiness
       tags: [Cluster]
-      summary: Whether the server has joined its cluster and warmed up, is not cut off from most others, and is not stopping
+      summary: Whether the server has joined its cluster, warmed up and got its votes back, is not cut off from most others, and is not stopping
       security: []
       parameters:
         - {name: caught_up, in: query, schema: {type: boolean}, description: "Also require that every replica here is up to date, so that the next server may be restarted"}
