@@ -51,7 +51,8 @@ final class Crews {
         this.zones = zonesOf(layout);
         this.policy = VoterPolicy.withNoneDown(layout.topology());
         zones.keySet().forEach(server -> speeds.put(server, layout.speedOf(server)));
-        this.crews = List.of(List.copyOf(zones.keySet()));
+        int size = Math.max(policy.votersOf(ANY_SHARD), policy.votersOf(GroupEntry.getDefaultInstance()));
+        this.crews = new CrewForming(layout, List.copyOf(zones.keySet()), size, this::usualCapacityOf).form(earlier);
         this.capacities = crews.size() == 1
                 ? new double[] {1}
                 : crews.stream().mapToDouble(this::usualCapacityOf).toArray();
@@ -112,7 +113,8 @@ final class Crews {
 
     /** Empty while so many of the crew's servers are down that the rest cannot hold a group of this size safely. */
     List<Shares.Team> teams(int crew, int copies, PlacementDraft layout) {
-        return Ring.teams(crews.get(crew).stream().filter(layout::isAvailable).toList(), copies, layout);
+        return sharesOf(crews.get(crew).stream().filter(layout::isAvailable).toList(), copies)
+                .teams();
     }
 
     /** The team whose turn it is at this part of the way, if all crews and their teams take their shares of the curve in order. */
