@@ -68,7 +68,7 @@ final class BinarySyntax extends FramedSyntax {
         }
         Label label = rows.label(row);
         boolean hasReading = rows.seq(row) != 0;
-        int reason = rows.reason(row).ordinal() << REASON_SHIFT;
+        int reason = reasonBits(rows.reason(row));
         int at = startRow(out, rows, row, label.ordinal() | reason | (hasReading ? HAS_READING : 0));
         byte[] bytes = out.array();
         at = putLong(bytes, at, Double.doubleToRawLongBits(rows.lat(row)));

@@ -44,6 +44,11 @@ abstract class FramedSyntax implements AnswerSyntax {
 
     private final CRC32C sentChecksum = new CRC32C();
 
+    /** Clients of 0.4.0 take an answer with a later reason for damaged, so a sleeper has the number of {@code not-waited}. */
+    static int reasonBits(Reason reason) {
+        return (reason == Reason.ASLEEP ? Reason.NOT_WAITED : reason).ordinal() << REASON_SHIFT;
+    }
+
     abstract void rejected(Bytes out, Rows rows, int row);
 
     @Override

@@ -20,6 +20,7 @@ final class PackedSyntax extends FramedSyntax {
     private static final int MAGIC = 'H' | 'B' << 8 | 'P' << 16 | 1 << 24;
 
     private static final int REASON_MASK = 0b111;
+    private static final int ASLEEP = 0x20;
     private static final int WIDE = 0x40;
     private static final int NO_PROBABILITY = 0xFFFF;
     private static final int MIN_ROW_BYTES = 3;
@@ -81,7 +82,7 @@ final class PackedSyntax extends FramedSyntax {
                                 && fits(rows.seq(row))
                                 && fits(tenThousandths)
                                 && tenThousandths / 1e4 == value));
-        int reason = rows.reason(row).ordinal() << REASON_SHIFT;
+        int reason = reasonBits(rows.reason(row)) | (rows.reason(row) == Reason.ASLEEP ? ASLEEP : 0);
         startRow(
                 out,
                 rows,
@@ -167,7 +168,7 @@ final class PackedSyntax extends FramedSyntax {
             return;
         }
         boolean wide = (flags & WIDE) != 0;
-        Reason reason = REASONS[(flags >> REASON_SHIFT) & REASON_MASK];
+        Reason reason = (flags & ASLEEP) != 0 ? Reason.ASLEEP : REASONS[(flags >> REASON_SHIFT) & REASON_MASK];
         rows.setReason(row, reason);
         rows.setAgeSeconds(row, shown.has(Field.AGE_S) ? in.getInt() : Rows.NO_AGE);
         rows.setPlace(

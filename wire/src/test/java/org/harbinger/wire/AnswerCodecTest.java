@@ -29,6 +29,7 @@ import org.harbinger.api.Label;
 import org.harbinger.api.Mode;
 import org.harbinger.api.Projection;
 import org.harbinger.api.Query;
+import org.harbinger.api.Reason;
 import org.harbinger.api.Rows;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -53,6 +54,9 @@ class AnswerCodecTest {
         List<String> ids = idsOf(got.rows());
         assertThat(ids).containsExactlyInAnyOrderElementsOf(idsOf(sent.rows()));
         for (int row = 0; row < size; row++) {
+            if (format == Format.BINARY && sent.rows().reason(row) == Reason.ASLEEP) {
+                sent.rows().setReason(row, Reason.NOT_WAITED);
+            }
             assertSameRow(got.rows(), ids.indexOf(sent.rows().id(row)), sent.rows(), row);
         }
         assertThat(got.rows().size() - got.counts().verifiedMatch())
@@ -60,6 +64,20 @@ class AnswerCodecTest {
                 .isEqualTo(IntStream.range(0, size)
                         .takeWhile(row -> got.rows().label(row) != Label.VERIFIED_MATCH)
                         .count());
+    }
+
+    /** A client of 0.4.0 knows seven reasons, and takes an answer with another number for damaged. */
+    @ParameterizedTest
+    @CsvSource({"BINARY, 8, 31", "PACKED, 36, 7"})
+    void aSleeperHasAReasonThatEarlierClientsKnow(Format format, int flagsAt, int mask) throws IOException {
+        Answer sent = Samples.answer(3, 1);
+        sent.rows().setLabel(0, Label.UNCHECKED);
+        sent.rows().setReason(0, Reason.ASLEEP);
+
+        byte[] bytes = Samples.encode(format, QUERY, sent, 200, () -> 0);
+
+        assertThat(bytes[flagsAt] & 3).isEqualTo(Label.UNCHECKED.ordinal());
+        assertThat(bytes[flagsAt] >> 2 & mask).isEqualTo(Reason.NOT_WAITED.ordinal());
     }
 
     private static void assertSameRow(Rows got, int at, Rows sent, int row) {
