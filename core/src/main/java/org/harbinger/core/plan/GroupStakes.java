@@ -18,8 +18,11 @@ import org.harbinger.core.table.SensorTable;
  * a sensor does not have it read. A group that spans shards is valued by each part alone. See journal/groups.md.
  */
 final class GroupStakes {
-    /** Every sensor of a deciding group keeps this much of the stake that a listing would give it, so its evidence is renewed. */
-    private static final float LEAST_SHARE = 1.2f * Stakes.MAY_MATTER;
+    /**
+     * Every sensor of a deciding group keeps this much of the stake that a listing would give it. So its evidence is renewed, and it is
+     * known when the sensors that make its group sure are taken.
+     */
+    private static final float LEAST_SHARE = 0.4f;
 
     /** Where more matches than this are needed, no one sensor is likely to tip a group, and all have the same stake. */
     private static final int MOST_EXACT = 32;
