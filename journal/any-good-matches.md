@@ -19,11 +19,14 @@ Bays alone, on recorded traces, for six hours from 04:00, on seed 31. "Listings"
 
 | Traffic | Contacts | Listings: missed, false | The five: false |
 |---|--:|--:|--:|
-| `any` alone | 0.68 | | 1.05% |
+| `any` alone | 0.69 | | 0.78% |
+| `top` alone | 1.49 | | 1.23% |
 | Listings alone | 5.37 | 1.09%, 1.27% | |
 | `top` and listings, which is `harborline-day` | 2.33 | 1.46%, 2.07% | 0.99% |
 | `any` and listings, with only the listings steering the price | 5.64 | 0.85%, 1.00% | 0.38% |
 | `any` and listings, with both steering it (kept) | 2.23 | 1.96%, 1.85% | 0.60% |
+
+On seed 41, for eight hours, which we did not use while designing, `day-any` took 2.55 and `harborline-day` 2.59. The demand cache took 3.95 with the same form.
 
 **Our wrong guess** was that the day would fall by what the `top` line cost. The aim is for a kind's answers together, and in `harborline-day` the listings are far worse than a poller's, while `top` makes up for them.
 Held to the aim by themselves, the listings cost 5.37, which is 3.8 for the whole city before any other kind is read. So no planner of this sort can meet both halves of the target: 2.2 for the city, and every other line passing by itself.

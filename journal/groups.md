@@ -18,6 +18,9 @@ A count with `at_least` may cover a whole city, so it cannot use rows. Shards se
 `EnoughMatches` moves each chance p to p + s p (1 - p), by a shift s that the whole group shares. We chose this form because it leaves each sensor's own chance exactly as it is, so a group of one agrees with its row, and it needs no logarithm.
 A shift in the log-odds fails the first test. A mixture with "all move as one" gives a large count no extra spread.
 
+The size of the shift is set by hand, for calm weather and for a storm. In `storm-blocks`, on seed 41, the groups' calibration error was 0.007, and 0.010 in the storms.
+It is not enough for a storm in a cluster's first minutes: in `every-form`, groups that were called sure were wrong twice as often as they claimed.
+
 ## What a read is worth
 
 A sensor's stake is its group's weight times the chance that it tips the group (`GroupStakes`). Every sensor of a deciding group also keeps an eighth of a listing's stake, so that its evidence is renewed.

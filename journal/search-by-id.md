@@ -19,6 +19,16 @@ and asks the directory again about a sensor that was not found. While a sensor m
 
 Sensors with different ranges or times go in different parts. That keeps one range and one time in each scope, so the pass over rows is unchanged. The cost is a part for each sensor if all differ, and that each part values a wait as if it were a whole query.
 
+These times are from one client that asked in turn, on a demo of 400,000 sensors and three servers, on cores that nothing else used.
+
+| Search | Median, ms | 99th percentile, ms |
+|---|--:|--:|
+| 5 ids | 1.0 | 3.8 |
+| 100 ids that the server had seen | 2.0 | 7.4 |
+| 100 ids that it had not | 6.0 | 25 |
+| 100 ids, each with its own time | 4.1 | 16 |
+| 1,000 ids, each with its own time | 31 | 55 |
+
 ## Each sensor's own bound
 
 The range is looked up for each sensor where it is forecast, and where a fresh reading is compared with it. A sensor without a number gets no probability, and so is `unchecked`.

@@ -11,7 +11,7 @@ import org.harbinger.api.Attributes;
 import org.harbinger.field.scenario.Scenario;
 import org.harbinger.field.world.World;
 
-/** Parking bays belong to blocks: the S2 cells of level 17, about 70 m wide, in which they were first registered. A busy one has about ten. */
+/** Parking bays belong to blocks: the S2 cells of level 17, about 70 m wide, in which they were first registered. Most have two or three. */
 public final class Blocks {
     public static final String KIND = "parking-bay";
     public static final String KEY = "block";
