@@ -23,4 +23,21 @@ It is not enough for a storm in a cluster's first minutes: in `every-form`, grou
 
 ## What a read is worth
 
-A sensor's stake is its group's weight times the chance that it tips the group (`GroupStakes`). Every sensor of a deciding group also keeps an eighth of a listing's stake, so that its evidence is renewed.
+A sensor's stake is its group's weight times the chance that it tips the group (`GroupStakes`). Every sensor of a deciding group also keeps a share of a listing's stake, so that its evidence is renewed.
+
+That share trades contacts for quality. These runs are of the bays alone, on recorded traces. A lower Brier score of the blocks is better.
+
+| Traffic | Share | Seed 31, 6 hours: contacts, Brier | Seed 41, 8 hours: contacts, Brier |
+|---|--:|--:|--:|
+| Listings (`harborline-day`) | | 2.33, 0.0137 | 2.59, 0.0160 |
+| Groups (`day-blocks`) | 0.25 | 1.16, 0.0142 | |
+| Groups (kept) | 0.4 | 1.35, 0.0134 | 1.80, 0.0155 |
+| Groups | 0.5 | | 1.99, 0.0145 |
+
+We chose 0.4 after seeing both seeds, so neither is a fair test of it. The storm figures above were taken at 0.5.
+
+We first kept the errors of groups out of the books that steer the price. That took 4.68 contacts, twice the listings', for a Brier score of 0.0111 that nobody had asked for. [`any`](any-good-matches.md) taught the same lesson.
+
+## Speed
+
+On a demo of 400,000 sensors, 200 groups of 494 bays took 1.8 ms at the median, and 4.7 ms at the 99th percentile. 1,521 groups of 4,353 bays took 10 ms and 71 ms.
