@@ -14,9 +14,7 @@ import org.harbinger.index.shard.wire.GatewayNews;
  * @param pushAgesMillis by gateway, the age of the latest push of any sensor that cannot be read
  */
 public record FieldFaults(
-        List<String> silentGateways,
-        List<SensorProblems.SingleFlightCache> problems,
-        Map<String, Long> pushAgesMillis) {
+        List<String> silentGateways, List<SensorProblems.SharedProblem> problems, Map<String, Long> pushAgesMillis) {
     static final FieldFaults NONE = new FieldFaults(List.of(), List.of(), Map.of());
 
     static FieldFaults of(ShardState state, SensorProblems problems, long nowMillis) {

@@ -25,10 +25,4 @@ public final class Rests {
     public boolean includes(String id) {
         return sinceMillis.containsKey(id);
     }
-
-    /** Rests from now all that are still resting in {@code other}, on whose clock it is {@code othersMillis}. */
-    public void takeOver(Rests other, long othersMillis, long nowMillis) {
-        other.endThoseOver(othersMillis);
-        other.sinceMillis.keySet().forEach(id -> begin(id, nowMillis));
-    }
 }

@@ -25,7 +25,7 @@ public final class SensorProblems {
     private static final int MOST_SHOWN = 6;
 
     /** Some of the sensors that have one problem at one gateway. */
-    public record SingleFlightCache(String gateway, String problem, List<String> someSensors) {}
+    public record SharedProblem(String gateway, String problem, List<String> someSensors) {}
 
     record Cause(String gateway, String problem) {}
 
@@ -66,8 +66,8 @@ public final class SensorProblems {
         };
     }
 
-    /** Forgets the sensors that have been removed, paused or given to another gateway, and groups the rest. */
-    List<SingleFlightCache> current(SensorTable table) {
+    /** Forgets the sensors that have been removed, paused or given to another gateway. */
+    void forgetOutdated(SensorTable table) {
         bySensor.entrySet().removeIf(entry -> {
             int slot = table.slotOf(entry.getKey());
             return slot == SensorTable.NO_SLOT
@@ -75,9 +75,13 @@ public final class SensorProblems {
                     || table.has(slot, SensorTable.PAUSED)
                     || !table.gatewayId(slot).equals(entry.getValue().gateway());
         });
+    }
+
+    List<SharedProblem> current(SensorTable table) {
+        forgetOutdated(table);
         return byCause().entrySet().stream()
                 .limit(MOST_SHOWN)
-                .map(group -> new SingleFlightCache(
+                .map(group -> new SharedProblem(
                         group.getKey().gateway(),
                         group.getKey().problem(),
                         group.getValue().stream().sorted().limit(MOST_SHOWN).toList()))
