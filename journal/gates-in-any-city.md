@@ -45,6 +45,26 @@ In four runs of 25 minutes, the last row took that slice's false claims from a m
 A floor of 2 for air cost 0.19, and air's hours did not need it. So the floor falls with the square of the age limit, and is 1 for air.
 We first hoped to derive it from the measured variance of the errors, but that was about the same for air as for rivers.
 
+## Runs that nothing was tuned on
+
+Each was run once, with all of the changes and [later renewals](renewing-in-time.md).
+
+| In the rig | Contacts | The day's use | Worst hour | Least-asked: missed, false |
+|---|--:|--:|--:|--:|
+| Bays of `day-flood`, seed 7101 | 2.98 | 0.97 | 0.98 | 0.89, 0.76 |
+| Bays of `day-neighbours`, held-out sources, seed 7102 | 3.00 | 0.97 | 0.95 | 0.88, 0.75 |
+| Held-out German gauges, seeds 7101 to 7105 | 5.19 to 5.35 | 0.54 to 0.62 | 0.58 to 0.84 | 0.42 and 0.28 at most |
+
+The one whole replay was of the seed that had failed, 540216 of `harborline-day`. It now passes every gate, and every hour against one poller.
+
+| | Bays | Docks | Air | Rivers | City | Least-asked bays missed (2.88% allowed) |
+|---|--:|--:|--:|--:|--:|--:|
+| Before | 2.65 | 3.97 | 4.10 | 4.83 | 3.11 | 2.92% |
+| After | 2.71 | 4.06 | 4.41 | 4.82 | **3.20** | 2.64% |
+
+**So the gates cost 3% of the headline,** and air 8%, where the rig had shown 1%. We did not trace that. Air's errors come in lumps, which the quicker controller probably chases.
+No other city has been replayed whole, and `SavingTest`'s seven towns still do not all pass.
+
 ## What is left
 
 - **The estimate for quiet places is about 12% low,** since the lab's least-asked half is quieter than the controller's quiet cells. The margin of 17% mostly pays for that, and leaves little for luck.

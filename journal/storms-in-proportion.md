@@ -39,6 +39,20 @@ In the settled storm, docks' worst slice went from 1.04 to 1.17 of its allowance
 **An alert buys a read only where nobody has read for 10 s.** In a replay of 120,000 sensors without bays, with a storm over 18,000, that alone took the worst minute from 7,200 to 5,100, and its sentinels from 6,427 to 3,115.
 In that one run docks missed 8.2% of the storm's matches in its first three minutes, against 6.7%. Air and rivers did not change.
 
+### Whole replays of a cut
+
+These have 80,000 sensors of all kinds, with 45,000 in the storm, so their target is 4,500. Nothing was tuned on their seeds. They ran on a draft in which all sentinels paid the bays' surcharge.
+
+| Seed | Worst minute: 0.4.0, now | Missed now |
+|---|--:|---|
+| 41 | 5,436, **2,555** | Docks reject 1.1%. Air's calibration as it leaves is 0.033. `abstaining`, at 3.25%. |
+| 43 | 5,340, **3,154** | Docks reject 1.6%. One settled slice. `abstaining` and air's listings, which failed before too. |
+
+Seed 43 then ran with quickly trained models, on the old planner and the kept one. The dearest minute went from 10,590 to about 7,900, where a calm one has about 5,000.
+Docks rejected 1.13% and 1.16%, and their calibration as the storm left went from 0.098 to 0.061.
+**But rivers' calibration in the storm went from 0.006 to 0.087, and air's in the first minute from 0.027 to 0.125.** The draft's run of that seed had 0.015 for rivers, and the rig's four storms showed no change.
+We did not trace it. The tighter budget may have starved a district. `storm-front` itself has not been run on these changes.
+
 ### What failed
 
 The commit "Keep the switches that the storm and controller studies used" has all of these.

@@ -65,3 +65,5 @@ We tried wider doubt, on a draft whose own mean was 0.037 over the twelve towns:
 | A hedge of 5% near a move, in place of 1% | 0.041 | 10 |
 
 The slower calibration nearly removed the pooled bias, but not a single town's error, and it made [a storm's first minute](storm-first-minute.md) no better. None was kept.
+
+On 16 new towns in the rig, a draft of [the storm's new budget and cache](../storms-in-proportion.md) took the mean from 0.044 to 0.034, with 11 towns still over 0.03. With no turn held back it was 0.041, so that rule is not the cause here.

@@ -9,3 +9,8 @@
 **Fix.** None was tried. A wider margin changes the reads of every cluster, and there was no time to replay the whole city with it.
 
 **Test.** `SavingTest.everyGatePassesInOtherTownsToo` is an expected failure.
+
+## A cause
+
+The controller knew that it was overspending, and [was too slow to put that right](../gates-in-any-city.md). It is now three times as quick. Of six towns in the rig, two failed a gate before and none after.
+The test's seven towns still do not all pass, and we did not look at which gate fails now.

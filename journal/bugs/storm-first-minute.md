@@ -22,3 +22,5 @@ The test now asks it of twelve towns. Each row changes one thing, and was run on
 | The quick calibration learns at a quarter of its rate | 0.021 | 5 | 0.048 |
 
 None passes, and no mean differs by more than chance, so none was kept. The failing towns err in opposite directions, so no fixed correction serves them all.
+
+[A fourth attempt](../storms-in-proportion.md#a-storms-first-minute), on 24 new towns, found that holding back unconfirmed turns makes half of the error in the unsure bins. It mended nothing.

@@ -26,3 +26,5 @@ Six replays of 22 minutes, with a storm over all of 8,000 bays, took 8.08 contac
 We did not keep that, since its effect on rising rivers was not measured. Doubling the first variety between followers left 2 of 20.
 
 **Test.** `StormTest.theEndOfAStormOverBaysGivesBackWhatItTook`. Its two cases for every town are expected failures.
+
+Counting a district's doubt at 0.4 keeps all of the test's towns of air under their limit. [It was not kept](../storms-in-proportion.md#what-failed), since a storm where nobody asks was then found too late.
