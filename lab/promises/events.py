@@ -9,4 +9,5 @@ Page = Json  # An exchange with its `answer`.
 Query = Json  # A search's parameters.
 Row = Json  # A sensor, as registered or as shown in an answer.
 
-READS = "search", "lookup", "layer", "watch"  # The bulky events, which are kept apart and judged one at a time.
+# The bulky events, which are kept apart and judged one at a time.
+READS = "search", "form", "tile", "lookup", "layer", "watch"

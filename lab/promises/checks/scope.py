@@ -30,6 +30,8 @@ def depth_m(query: Query, row: Row | None) -> float:
     """About how far inside the scope a registration is. It is negative outside."""
     if not row or row["kind"] != query["kind"] or query.get("where.zone") not in (None, row["attributes"].get("zone")):
         return -FOREVER
+    if "where.zone.in" in query and row["attributes"].get("zone") not in query["where.zone.in"].split(","):
+        return -FOREVER
     if "shape" in query:
         return shapes.depth_m(query["shape"], row)
     if "radius" in query:

@@ -10,6 +10,7 @@ KEPT = 40
 TOLERATED = {
     "a watch is at most 1 s behind the registry outside faults": 0.01,
     "a layer is served outside faults": 0.001,
+    "a tile is served outside faults": 0.001,
     "whole outside faults": 0.001,
     "whole during a split or a drain": 0.001,
     "whole while a gateway is dead": 0.001,

@@ -11,6 +11,7 @@ from typing import Any
 
 from driver.api import Api, Token
 from driver.apps import Apps
+from driver.forms import Askers
 from driver.jobs import Job
 from driver.operators import Operators
 from driver.recorder import Recorder
@@ -23,7 +24,7 @@ MOST_THREADS = 250
 
 
 def _run(
-    group: type[Apps | Operators | Storytellers],
+    group: type[Apps | Askers | Operators | Storytellers],
     name: str,
     folder: str,
     servers: list[int],
@@ -55,7 +56,14 @@ def _run(
 
 def start(*settings: Any, more: Iterable[tuple[type[Apps | Operators], str]] = ()) -> list[multiprocessing.Process]:
     """Call it before this process has threads of its own. Returns the processes."""
-    groups = (Apps, "apps1"), (Apps, "apps2"), (Operators, "operators"), (Storytellers, "stories"), *more
+    groups = (
+        (Apps, "apps1"),
+        (Apps, "apps2"),
+        (Askers, "forms"),
+        (Operators, "operators"),
+        (Storytellers, "stories"),
+        *more,
+    )
     processes = [multiprocessing.Process(target=_run, args=(*group, *settings), daemon=True) for group in groups]
     for process in processes:
         process.start()

@@ -15,6 +15,7 @@ import threading
 import time
 from typing import Any
 
+from driver import mvt
 from driver.network import HTTP_PORT, address
 from driver.recorder import now
 from driver.switches import Switches
@@ -96,6 +97,8 @@ class Http:
             data = gzip.decompress(data)
         content_type = reply.getheader("Content-Type", "")
         body = json.loads(data) if "json" in content_type else data.decode(errors="replace")
+        if content_type == mvt.MEDIA_TYPE:
+            body = mvt.properties(data, "cells")
         if reply.getheader("Harbinger-Holders"):
             exchange["relayed"] = True
         if reply.status == 200:

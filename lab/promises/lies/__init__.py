@@ -8,6 +8,7 @@ from lies import (
     episodes,
     figures,
     forcing,
+    forms,
     java_writes,
     layers,
     missing,
