@@ -20,14 +20,14 @@ import org.harbinger.api.SensorGroup;
  */
 public record GroupedRows(List<SensorGroup> groups, Rows best) {
     /** The rows need their places and attributes. {@code disturbance} is by key, with the empty text for the sensors that have none. */
-    public static GroupedRows of(Query query, Rows all, ToDoubleFunction<String> disturbance) {
+    public static GroupedRows of(Query query, Rows all, boolean complete, ToDoubleFunction<String> disturbance) {
         Comparator<SensorGroup> rank = query.area().hasDistances()
                 ? Comparator.comparingDouble(SensorGroup::distanceMeters)
                 : (one, other) -> TopOrder.likelierFirst(one.probability(), other.probability());
         float least = query.leastPredicted();
         List<SensorGroup> chosen =
                 Membership.of(Membership.keyOf(query), all.size(), all::attributes).entrySet().stream()
-                        .map(group -> summed(query, group.getKey(), group.getValue(), all, (float)
+                        .map(group -> summed(query, group.getKey(), group.getValue(), all, complete, (float)
                                 disturbance.applyAsDouble(group.getKey())))
                         .filter(group -> !query.ranksGroups() || group.probability() >= least)
                         .sorted(rank.thenComparing(SensorGroup::key, Comparator.nullsLast(Comparator.naturalOrder())))
@@ -40,8 +40,11 @@ public record GroupedRows(List<SensorGroup> groups, Rows best) {
                 all.select(chosen.stream().mapToInt(SensorGroup::best).toArray()));
     }
 
-    private static SensorGroup summed(Query query, String key, IntList members, Rows all, float disturbance) {
+    private static SensorGroup summed(
+            Query query, String key, IntList members, Rows all, boolean complete, float disturbance) {
         EnoughMatches enough = new EnoughMatches();
+        // A missing shard may have any number of its sensors.
+        enough.add(Double.NaN, complete ? 0 : query.atLeast());
         int[] byLabel = new int[Label.values().length];
         double expected = 0;
         int best = members.getInt(0);

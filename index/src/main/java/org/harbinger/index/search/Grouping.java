@@ -59,7 +59,7 @@ final class Grouping {
                 leastLeftNanos = Math.min(leastLeftNanos, all.verifiedUntilNanos(row) - aheadNanos);
             }
         }
-        GroupedRows grouped = GroupedRows.of(query, all, scope.parts()::disturbance);
+        GroupedRows grouped = GroupedRows.of(query, all, scope.complete(), scope.parts()::disturbance);
         Answer answer = coordinator
                 .answer(
                         all.counts(),

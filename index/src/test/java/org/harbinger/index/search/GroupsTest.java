@@ -178,6 +178,9 @@ class GroupsTest {
                         .extras()
                         .probability())
                 .isNaN();
+        assertThat(cluster.search("s0", BLOCKS.withAtLeast(301)).extras().groups())
+                .isNotEmpty()
+                .allMatch(group -> Double.isNaN(group.probability()));
     }
 
     @Test

@@ -316,7 +316,7 @@ final class Run implements Surroundings {
             if (isScored()) {
                 Answer answer = new Answer(rows.counts(), expectedMatches, rows, true, List.of(), null, nowMillis);
                 if (request.query().mode() == Mode.GROUPS) {
-                    GroupedRows grouped = GroupedRows.of(request.query(), rows, _ -> 0);
+                    GroupedRows grouped = GroupedRows.of(request.query(), rows, true, _ -> 0);
                     answer = new Answer(
                                     rows.counts(), expectedMatches, grouped.best(), true, List.of(), null, nowMillis)
                             .withExtras(Extras.NONE.withGroups(grouped.groups()));
