@@ -4,7 +4,7 @@
 
 Half of a server's background work is packets, wake-ups and fsyncs. Ten servers had all nine peers each, and each sent 1,110 packets a second, against 610 for five with twice the sensors each.
 The balancer also never seemed to rest: it moved 17 of 36 groups within 30 s, 150 s into the traffic. The aim was that with as many sensors for each server, 20 servers use at most 1.15 times what five do, each.
-**That is not shown.** Replication now stays inside a crew, but queries cross between crews. A simulation of 20 servers sent 1.7 times the packets of five, down from 2.3, and the one run on 20 real servers was overloaded.
+**That is not shown.** Replication now stays inside a crew, but queries cross between crews. A simulation of 20 servers sent 1.7 times the packets of five, down from 2.1, and the one run on 20 real servers was overloaded.
 
 A beat takes four packets for each *ordered pair of a leader's server and a follower*. So the number to bound is not a server's peers, but the followers of all that it leads. Both designs below give each leader four.
 
@@ -54,7 +54,8 @@ The simulated servers give clients no `Harbinger-Holders`, so we patched that in
 
 | For each server and second | Packets to servers | Raft, gossip and read rounds | Parts asked of others | Servers that a gateway hears |
 |---|--:|--:|--:|--:|
-| 5 servers | 251 | 242 | 0 | 3.9 |
+| 5, old balancer and client | 265 | Not noted | 0 | 4.3 |
+| 5, crews | 251 | 242 | 0 | 3.9 |
 | 20, old balancer and client | 569 | 445 | 37 | 6.4 |
 | 20, ring | 527 | 340 | 53 | 4.4 |
 | 20, crews | **432** | **301** | 45 | 3.7 |
@@ -84,7 +85,8 @@ Five and twenty servers ran side by side on 32 cores, with 80,000 sensors and 16
 In the one that ended, the cores were full and the compilers took 7.6 of them. Twenty servers took 0.377 background cores each against 0.280, or 1.35 times, and sent 875 packets against 601. They failed 1.9% of their queries.
 They were 35 s into their first traffic, and moved 15 of 217 groups for it. Give such a run three minutes of warm-up.
 
-TEN
+Ten servers in three zones, with 400,000 sensors, ran once on ten idle cores. From 150 s to 210 s into the traffic, **none of 67 groups moved,** and one got another leader. No query failed then, and the no-wait p99 was 4.2 ms.
+Each server still sent over five packets a second to all nine others, and 375 in all.
 
 ## Rest
 

@@ -35,6 +35,7 @@ It does not wait for a group that has no majority, beside a full disk, or while 
 
 The same script on real servers now finds all 37 groups with five copies when zone b fails, and no bad answer. Zone a was ready 25 s after its start, of which 20 were its warm-up. That is one run.
 In `ReturningServersTest`, simulated servers have all their votes within 10 s of starting, after up to 400 s away.
+Burn seeds 40,000,001 to 40,000,030, which lose whole zones among their other faults, all pass. Eight of them needed the operator outside planned disasters. We did not trace those, and have no figure from before.
 
 ## What it costs
 
