@@ -44,7 +44,7 @@ A header or a second try would be code only for old servers. So servers are upgr
 | `reads_per_day: 24` | One contact in five minutes of `confidence=1`, asleep or not. The whole day was not run. |
 | Feeds | Versions 1, 2 and 3, with 21 stations: full, closed either way, not installed, virtual, with quoted numbers, `null`, a negative count, scooters, unknown types and three publishers' extensions. Each count was right or `unchecked`. |
 | The three fields | They came back from all four formats of `export`, and from a backup. A write by 0.4.0's client kept them. 0.4.0's `backup` was refused. |
-| 0.4.0's gateway | It was asked for plain sensors, and never for a sleeper. |
+| 0.4.0's gateway | It contacted a plain sensor, and never a sleeper. No value was seen through it: the stand-in's reply had the wrong type, which `status` said, and a restore had spent the budgets. |
 
 Smaller things:
 
