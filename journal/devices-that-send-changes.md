@@ -22,8 +22,17 @@ once more heartbeats in a row have failed than its loss explains, the leader log
 
 ## What silence is worth
 
-The odds of a change are the forecast's odds times the share of messages that are lost. The time after `through` counts as wholly unheard.
-The alternative was to slow the forecast's clock by the loss. That is more exact once the forecast has levelled off, but the curves are cached by age, and it would bypass them.
+The chance of a change is the forecast's, times the share of messages that are lost. The time after `through` counts as wholly unheard.
+
+We first multiplied the *odds*, as Bayes' rule suggests. That passed with hourly heartbeats, but not with longer ones: a forecast levels off because changes undo each other, while every change would have broken the silence.
+So the loss now counts for more with age, up to three times. The table has wrong over stated, for labels that state under 1%, on 1,750 recorded bays with no reads and a heartbeat every six hours.
+
+| Silent for | Under 15 min | To 1 h | To 3 h | To 8 h |
+|---|--:|--:|--:|--:|
+| Odds times loss | 1.33 | 1.86 | 1.71 | 2.43 |
+| Chance times a growing loss | 1.11 | 1.48 | 1.27 | 1.16 |
+
+The growth was fitted on that run. It leaves docks more doubtful than they need be.
 
 Loss is the greater of the missed heartbeats and the unannounced changes. Heartbeats alone would miss a device that was registered wrongly and sends no changes, which is the likeliest mistake.
 A new gateway is taken to lose a quarter, so that it must earn its certainty.
@@ -34,6 +43,7 @@ A new gateway is taken to lose a quarter, so that it must earn its certainty.
 
 ## Wrong guesses that tests found
 
+- An early push with the same value was counted as a heartbeat that came. It is just what follows a lost change, so with daily heartbeats losses *lowered* the measured loss, and sure labels were wrong 3.5 times as often as stated.
 - Setting a sensor's uplink schedule cleared its counts of lost messages.
 - A server with old metadata refused the first statement of a new gateway.
 - `status` said that the pushes of such sensors had stopped, because it expected them at even times.

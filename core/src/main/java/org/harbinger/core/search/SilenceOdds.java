@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Forecasts that take the silence of a sensor which pushes every change as evidence. Its value can differ from its last only if a message
- * was lost, so the odds of that are the forecast's odds times its loss. Silence never verifies, and never makes a reading younger.
+ * was lost, so the chance of that is about the forecast's times its loss. Silence never verifies, and never makes a reading younger.
  *
  * <p>It counts only while all of these hold. Otherwise the sensor is like any other. See journal/devices-that-send-changes.md.
  *
@@ -33,6 +33,11 @@ public final class SilenceOdds implements ShardSearch.Odds {
 
     /** A heartbeat that was due this long before the end of its source's coverage should have come, unless its device is late. */
     private static final long TRANSIT_MILLIS = 15_000;
+
+    /** These two were fitted to recorded bays. */
+    private static final float MOST_GROWTH = 2;
+
+    private static final float HALF_GROWN_MILLIS = 3_600_000;
 
     private static final float LEAST_DOUBT = 1e-4f;
 
@@ -239,16 +244,21 @@ public final class SilenceOdds implements ShardSearch.Odds {
         return chance[0];
     }
 
+    /** Only a forecast that is all but sure of a change outweighs the silence. */
     private static float discounted(float chance, float unheard) {
-        return unheard * chance / (1 - chance + unheard * chance);
+        float seldom = unheard / 10;
+        return Math.max(unheard * chance, seldom * chance / (1 - chance + seldom * chance));
     }
 
-    /** The share of the changes since a sensor's last reading that would not be known yet: the lost, and those after its source's coverage. */
+    /**
+     * The share of the forecast's changes since a sensor's last reading that would not be known yet: the lost, and those after its source's
+     * coverage. In the forecast changes undo each other, which they do not in silence, so the lost count for more as time passes.
+     */
     private float unheardShare(int slot, Source source, long nowMillis) {
-        float loss = source.health.loss(pushes.lostMessages(slot));
-        float uncovered = (float) (nowMillis - source.coverage.throughMillis())
-                / (float) Math.max(1, nowMillis - models.lastReadMillis(slot));
-        return loss + (1 - loss) * Math.clamp(uncovered, 0, 1);
+        float ageMillis = (float) Math.max(1, nowMillis - models.lastReadMillis(slot));
+        float growth = 1 + MOST_GROWTH * ageMillis / (ageMillis + HALF_GROWN_MILLIS);
+        float lost = Math.min(1, growth * source.health.loss(pushes.lostMessages(slot)));
+        return lost + (1 - lost) * Math.clamp((float) (nowMillis - source.coverage.throughMillis()) / ageMillis, 0, 1);
     }
 
     private double lastValue(int slot) {

@@ -29,7 +29,8 @@ final class Heartbeats {
             if (gapMillis > periodMillis + SilenceOdds.graceMillis(periodMillis)) {
                 lost = lost.withHeartbeat(false);
             } else {
-                boolean isHeartbeat = !changed || scheduled || gapMillis >= periodMillis - periodMillis / 100 - 1_000;
+                // An early repeat is no sign that messages come, since it may follow a change that was lost.
+                boolean isHeartbeat = scheduled || gapMillis >= periodMillis - periodMillis / 100 - 1_000;
                 lost = isHeartbeat ? lost.withHeartbeat(true) : lost;
                 lost = changed ? lost.withChange(!isHeartbeat) : lost;
             }

@@ -193,6 +193,18 @@ class HeartbeatTest {
     }
 
     @Test
+    void shouldNotTakeTheRepeatThatFollowsALostChangeForAHeartbeat() {
+        put(dock("busy", 86_400));
+        for (int push = 0; push < 100; push++) {
+            cluster.runSeconds(20 + push * push % 97);
+            cluster.await(cluster.registry()
+                    .push(List.of(PushedReading.of("busy", push / 2 % 2 * 8, cluster.sim.nowMillis())), ""));
+        }
+
+        assertThat(estimate("busy").messageLoss()).isGreaterThan(0.2);
+    }
+
+    @Test
     void shouldMeasureEachSensorsLossAndSeeThroughOneThatSendsNoChanges() {
         List<String> sound = IntStream.range(0, 20).mapToObj(n -> "s" + n).toList();
         sound.forEach(id -> put(dock(id, 60)));
