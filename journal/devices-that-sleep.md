@@ -17,6 +17,8 @@ The poller that it must match can also read only at a wake-up. Without that, a d
 Among air monitors the booked misses were 15 times the poller's, and every multiplier rose to its ceiling. Now a sleeper is left out once its evidence has expired, which any replica can tell.
 One that seldom wakes did the same through the limit on unchecked answers. `SleepingSensorsTest` has both.
 
+That left the least-asked places too often wrong. An ordinary sensor there is read when a search comes, and a sleeper cannot be. So a listed sleeper is kept current for 24 ages, where others are for two.
+
 ## The daily limit
 
 - *A second bucket.* It would allow a quiet night's reads to be spent in the morning, but needs a second column in every charge, handover, snapshot and restore, and a proof for each.

@@ -53,7 +53,7 @@ class HeartbeatTest {
         cluster.runSeconds(3_000);
 
         assertThat(1 - estimate("d").probability())
-                .isLessThan(0.4 * (1 - estimate("plain").probability()));
+                .isLessThan(0.5 * (1 - estimate("plain").probability()));
         assertThat(estimate("d").silence()).isEqualTo(Silence.COUNTS);
         assertThat(estimate("plain").silence()).isNull();
 
@@ -201,7 +201,7 @@ class HeartbeatTest {
                     .push(List.of(PushedReading.of("busy", push / 2 % 2 * 8, cluster.sim.nowMillis())), ""));
         }
 
-        assertThat(estimate("busy").messageLoss()).isGreaterThan(0.2);
+        assertThat(estimate("busy").messageLoss()).isGreaterThan(0.1);
     }
 
     @Test

@@ -66,6 +66,15 @@ class SleepersTest implements Radio {
     }
 
     @Test
+    void shouldKeepASensorCurrentBetweenSearchesThatAreHoursApart() {
+        wakeEveryTwoMinutes();
+        listFor(10);
+        cluster.runSeconds(5 * 3_600);
+
+        assertThat(cluster.sim.nowMillis() - contactMillis.getLast()).isLessThan(3_600_000);
+    }
+
+    @Test
     void shouldLeaveASensorThatNobodyAsksAboutAlone() {
         wakeEveryTwoMinutes();
         cluster.runSeconds(4 * 3_600);
