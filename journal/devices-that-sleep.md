@@ -17,7 +17,8 @@ The poller that it must match can also read only at a wake-up. Without that, a d
 Among air monitors the booked misses were 15 times the poller's, and every multiplier rose to its ceiling. Now a sleeper is left out once its evidence has expired, which any replica can tell.
 One that seldom wakes did the same through the limit on unchecked answers. `SleepingSensorsTest` has both.
 
-That left the least-asked places too often wrong. An ordinary sensor there is read when a search comes, and a sleeper cannot be. So a listed sleeper is kept current for 24 ages, where others are for two.
+That left the least-asked places too often wrong. An ordinary sensor there is read when a search comes, and a sleeper cannot be. So a listed sleeper is now kept current for 24 ages, where others are for two.
+Docks became unchecked less often, 2.4% against 2.8%, but [the gates still fail](../docs/results/contacts.md#devices-that-sleep). Rivers did not improve at all, so their cause is another, and is not known.
 
 ## The daily limit
 
