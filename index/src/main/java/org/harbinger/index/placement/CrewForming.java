@@ -128,7 +128,7 @@ final class CrewForming {
                 .distinct()
                 .toList();
         while (zones.stream().filter(zone -> evenOut(zone, crews)).count() > 0) {
-            // Each exchange lowers the sum of the squares of all crews' servers in all zones, so this ends.
+            // Each exchange lowers the sum of the squares of all crews' running servers in all zones, so this ends.
         }
         return crews;
     }
@@ -162,7 +162,7 @@ final class CrewForming {
             return false;
         }
         List<String> returnable = fewest.stream()
-                .filter(server -> layout.zoneMates(server, fewest) >= layout.zoneMates(server, most))
+                .filter(server -> keepsItsZoneEven(server, fewest, most))
                 .toList();
         Optional<String> returned =
                 returnable.isEmpty() ? Optional.empty() : Optional.of(bestToLeave(returnable, fewest, most));
@@ -172,6 +172,14 @@ final class CrewForming {
         transfer(bestToLeave(inZone(zone, most), most, fewest), most, fewest);
         returned.ifPresent(server -> transfer(server, fewest, most));
         return true;
+    }
+
+    /** A running server is counted as {@link #evenOut} counts it, or the next exchange would undo this one. */
+    private boolean keepsItsZoneEven(String server, List<String> from, List<String> to) {
+        String zone = layout.zoneOf(server);
+        return (zone.isEmpty() || layout.topology().isDown(server))
+                ? layout.zoneMates(server, from) >= layout.zoneMates(server, to)
+                : inZone(zone, from).size() > inZone(zone, to).size();
     }
 
     /** One whose zone the new crew lacks most, and of those the one that takes least away from the old crew. */

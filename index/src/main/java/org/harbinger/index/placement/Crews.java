@@ -41,6 +41,9 @@ final class Crews {
     /** Whether a server had no shard. Whichever server founds the next groups may put it in another crew, and that then holds. */
     private final boolean tentative;
 
+    /** Until there is a later group, tentative crews hold too. Finding them again after their own moves could undo those for ever. */
+    private final long newestGroup;
+
     /** Finds the crews that a draft's groups are on, or should be. */
     Crews(PlacementDraft layout) {
         this(layout, List.of());
@@ -58,11 +61,16 @@ final class Crews {
                 : crews.stream().mapToDouble(this::usualCapacityOf).toArray();
         this.tentative = layout.available().stream()
                 .anyMatch(server -> layout.burdens().groupsOn(server).stream().noneMatch(GroupEntry::hasShard));
+        this.newestGroup = newestGroupOf(layout);
         for (int crew = 0; crew < crews.size(); crew++) {
             for (String server : crews.get(crew)) {
                 numbers.put(server, crew);
             }
         }
+    }
+
+    private static long newestGroupOf(PlacementDraft layout) {
+        return layout.groups().stream().mapToLong(GroupEntry::getId).max().orElse(0);
     }
 
     private static Map<String, String> zonesOf(PlacementDraft layout) {
@@ -77,7 +85,7 @@ final class Crews {
      * @param atRest whether no group is on its way anywhere, so that the groups show the crews truly
      */
     Crews suitedTo(PlacementDraft layout, boolean atRest) {
-        if (tentative && atRest) {
+        if (tentative && atRest && newestGroupOf(layout) != newestGroup) {
             return layout.crews();
         }
         boolean suits = settings.equals(layout.topology().settings())
