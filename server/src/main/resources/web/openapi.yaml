@@ -961,7 +961,7 @@ components:
         candidates: {type: array, items: {$ref: "#/components/schemas/Candidate"}, description: "The sensors that are not rejected. Only top and any put them in rank order."}
         rejected: {type: array, items: {$ref: "#/components/schemas/Rejected"}}
         groups: {type: array, items: {$ref: "#/components/schemas/SensorGroup"}, description: "For mode=groups, in place of candidates and rejected. The nearest comes first, or the likeliest in an area without distances. In GeoJSON each is the properties of a feature without an id, which this schema does not describe."}
-        probability: {type: [number, "null"], minimum: 0, maximum: 1, description: "For a count with at_least: the chance of at least so many matches. Null if too few sensors have any evidence."}
+        probability: {type: [number, "null"], minimum: 0, maximum: 1, description: "For a count with at_least: the chance of at least so many matches. It is null in the same cases as a group's."}
         counts: {$ref: "#/components/schemas/Counts"}
         expected_matches: {type: number, description: "The sum of the probabilities behind the counts"}
         complete: {type: boolean, description: "False if a shard could not confirm that it was current, or gave no answer. Later pages of that listing are then incomplete too."}
@@ -992,7 +992,7 @@ components:
       required: [key, probability, expected_matches, counts, complete, lat, lon, best]
       properties:
         key: {type: [string, "null"], description: "That value. Null for the sensors that lack the attribute."}
-        probability: {type: [number, "null"], minimum: 0, maximum: 1, description: "The chance that at least at_least of them match. One with no evidence counts as no match. Null if too few have any."}
+        probability: {type: [number, "null"], minimum: 0, maximum: 1, description: "The chance that at least at_least of them match. One with no evidence counts as no match. Null if such sensors could turn an unlikely result into a likely one, or if too few have any evidence."}
         expected_matches: {type: number}
         counts: {$ref: "#/components/schemas/Counts"}
         complete: {type: boolean, description: "False whenever the answer is incomplete, since any group may have sensors in a missing part"}

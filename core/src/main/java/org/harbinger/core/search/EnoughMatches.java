@@ -49,7 +49,8 @@ public final class EnoughMatches {
     }
 
     /**
-     * A sensor of which nothing is known counts as no match. If there could be enough matches only with such sensors, the result is NaN.
+     * A sensor of which nothing is known counts as no match. But if enough matches are unlikely without such sensors, and would be likely
+     * or at all possible only with them, the result is NaN. So a lack of knowledge never reads as a "no".
      *
      * @param disturbance from 0 in calm to 1, as the forecaster gives it
      */
@@ -57,6 +58,14 @@ public final class EnoughMatches {
         if (possible < atLeast) {
             return possible + unknown < atLeast ? 0 : Float.NaN;
         }
+        float known = ofKnown(atLeast, disturbance);
+        boolean inDoubt = unknown > 0
+                && known < 0.5
+                && (unknown >= atLeast || ofKnown(atLeast - (int) unknown, disturbance) >= 0.5);
+        return inDoubt ? Float.NaN : known;
+    }
+
+    private float ofKnown(int atLeast, float disturbance) {
         double shift = CALM_SHIFT + (STORM_SHIFT - CALM_SHIFT) * disturbance;
         double tooFew = UNSHIFTED * tooFew(atLeast, 0)
                 + (1 - UNSHIFTED) / 2 * (tooFew(atLeast, shift) + tooFew(atLeast, -shift));

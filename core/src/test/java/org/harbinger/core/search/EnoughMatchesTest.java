@@ -37,6 +37,13 @@ class EnoughMatchesTest {
     }
 
     @Test
+    void neverSaysUnlikelyWhereUnknownSensorsCouldMakeItLikely() {
+        assertThat(of(0.01, 0.01, Double.NaN).probability(1, 0)).isNaN();
+        assertThat(of(0.9, 0.01, 0.01, Double.NaN).probability(2, 0)).isNaN();
+        assertThat(of(0.01, 0.01, 0.01, Double.NaN).probability(2, 0)).isBetween(0.0001f, 0.001f);
+    }
+
+    @Test
     void theEndsOfTheScaleDoNotAddUpOverACity() {
         EnoughMatches none = new EnoughMatches();
         none.add(Forecaster.LEAST_DOUBT, 14_000);

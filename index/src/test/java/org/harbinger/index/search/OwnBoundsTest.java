@@ -9,12 +9,14 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.harbinger.api.Area;
+import org.harbinger.api.Gateway;
 import org.harbinger.api.Label;
 import org.harbinger.api.Mode;
 import org.harbinger.api.OwnBounds;
 import org.harbinger.api.PushedReading;
 import org.harbinger.api.Query;
 import org.harbinger.api.Range;
+import org.harbinger.api.Reason;
 import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
 import org.harbinger.api.WatchEvent;
@@ -80,6 +82,33 @@ class OwnBoundsTest {
                         .extras()
                         .warnings())
                 .hasSize(1);
+    }
+
+    @Test
+    void aGaugeWithoutALevelNeverLooksSafe() {
+        Sensor safe = sensors.getFirst().withAttributes(Map.of("site", "weir", "level", "1000"));
+        cluster.await(cluster.registry().put(safe));
+        Query weir = ABOVE.withWhere(Map.of("site", "weir"));
+        cluster.search("s0", weir.withThresholds(1, 0).withWaitMillis(2000));
+        Query anyAbove = weir.withMode(Mode.COUNT).withAtLeast(1);
+        assertThat(cluster.search("s0", anyAbove).extras().probability()).isLessThan(0.01f);
+
+        cluster.await(cluster.registry().put(sensors.getLast().withAttributes(Map.of("site", "weir"))));
+
+        assertThat(cluster.search("s0", anyAbove).extras().probability()).isNaN();
+    }
+
+    @Test
+    void aSensorThatOnlyPushesGivesTheSameReasonForLackingItsBound() {
+        cluster.await(cluster.admin().putGateways(List.of(Gateway.pushOnly("depot"))));
+        Sensor pusher = new Sensor("pusher", TestCluster.KIND, "depot", 51.5, -0.12, "", 0, 0, false);
+        cluster.await(cluster.registry().put(pusher.withAttributes(Map.of("site", "weir"))));
+        cluster.runSeconds(5);
+
+        assertThat(cluster.search("s0", ABOVE.withWhere(Map.of("site", "weir")))
+                        .rows()
+                        .reason(0))
+                .isEqualTo(Reason.NO_MODEL);
     }
 
     @Test
