@@ -16,10 +16,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Servers that a recovery has left behind start or wake again. Only an earlier release can have left most of them behind, so they use version 9. */
+/** Servers that a recovery has left behind start or wake again. Only an earlier release can have left most of them behind, so those use version 9. */
 class LeftBehindTest {
-    private final TestCluster cluster = TestCluster.upgradedFrom(9, 1, 5);
-    private final List<Sensor> sensors = cluster.register(20);
+    private TestCluster cluster = TestCluster.upgradedFrom(9, 1, 5);
+    private List<Sensor> sensors = cluster.register(20);
 
     @Test
     void shouldHaveGatewaysRefuseTheOldCluster() {
@@ -137,6 +137,7 @@ class LeftBehindTest {
 
     @Test
     void shouldGoOnAtOnceAfterALongPauseOfAll() {
+        useTodaysVersion();
         cluster.settle();
         List<String> all = cluster.running();
         all.forEach(server -> cluster.machine(server).pause());
@@ -151,6 +152,7 @@ class LeftBehindTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void shouldShutTheLostServersOutAfterARecoveryFromAMajority(boolean anotherSurvivorStarts) {
+        useTodaysVersion();
         List<String> lost = lose(2);
         SimDisk.Image before = cluster.machine("s2").disk().copy();
         MetadataWaits.powerCut(cluster, cluster.running(), 0);
@@ -168,6 +170,11 @@ class LeftBehindTest {
                     .handle((metadata, _) -> metadata != null && metadata.epoch() == 0));
             assertThat(servesAsTheOldCluster).as(server).isFalse();
         }
+    }
+
+    private void useTodaysVersion() {
+        cluster = new TestCluster(1, 5);
+        sensors = cluster.register(20);
     }
 
     private List<String> lose(int count) {

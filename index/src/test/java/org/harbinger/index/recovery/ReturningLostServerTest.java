@@ -30,8 +30,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ReturningLostServerTest {
     private static final List<String> LOST = List.of("s0", "s1");
 
-    private final TestCluster cluster = TestCluster.upgradedFrom(9, 1, 3);
-    private final List<Sensor> sensors = new ArrayList<>(cluster.register(120));
+    private TestCluster cluster = new TestCluster(1, 3);
+    private List<Sensor> sensors = new ArrayList<>(cluster.register(120));
     private List<String> lost = LOST;
     private TokenHolder writer = TokenHolder.FIRST;
     private boolean writerMovesOn = true;
@@ -152,7 +152,14 @@ class ReturningLostServerTest {
         writeBesideAReplacedSurvivor();
     }
 
+    /** At version 10, four servers spare one holder, since no release that speaks it recovers from a minority. */
+    private void useTheEarlierReleasesVersion() {
+        cluster = TestCluster.upgradedFrom(9, 1, 3);
+        sensors = new ArrayList<>(cluster.register(120));
+    }
+
     private void writeBesideAReplacedSurvivor() {
+        useTheEarlierReleasesVersion();
         cluster.start("s3");
         cluster.settle();
         String survivor =
@@ -221,6 +228,7 @@ class ReturningLostServerTest {
     }
 
     private void writeBesideASurvivorThatHeldTheMetadataForAWhile() {
+        useTheEarlierReleasesVersion();
         cluster.await(cluster.admin().changeSettings(settings -> settings.withReplicas(3, 3)));
         List.of("s3", "s4").forEach(cluster::start);
         cluster.settle();
