@@ -28,7 +28,7 @@ import org.harbinger.lab.replay.Replay;
 import org.harbinger.lab.replay.SimClient;
 import org.jspecify.annotations.Nullable;
 
-/** Takes the steps of the {@code backup} and {@code restore} commands, each on any server. */
+/** Takes the steps of the {@code backup} and {@code restore} commands, each on any server of one cluster. */
 final class Backups {
     private static final int PAGE_SENSORS = 100;
     private static final Duration BEFORE_REPEATING = Duration.ofSeconds(1);
@@ -68,11 +68,27 @@ final class Backups {
     private @Nullable Backup latest;
     private boolean restoring;
     private boolean metadataWasForced;
+    private boolean replaced;
+    private boolean followsUnfinishedRestore;
 
     Backups(Replay replay, Readiness readiness, Consumer<String> log) {
         this.replay = replay;
         this.readiness = readiness;
         this.log = log;
+    }
+
+    /** Ends the commands that are under way, since they have the old cluster's token. The files stay. */
+    Backups forNewCluster() {
+        replaced = true;
+        if (restoring) {
+            log.accept("the operator gives up the restore");
+            replay.judge().restoreEnds(replay.rig().simulation().nowMillis());
+        }
+        Backups next = new Backups(replay, readiness, log);
+        next.latest = latest;
+        next.metadataWasForced = metadataWasForced;
+        next.followsUnfinishedRestore = restoring;
+        return next;
     }
 
     boolean isRestoring() {
@@ -135,14 +151,15 @@ final class Backups {
 
     /**
      * Fills a new cluster, as the runbooks say. The file of a rescue goes first. The latest regular backup follows if there is no
-     * such file, or if a disaster has left sensors out of it.
+     * such file, or if a disaster or an unfinished restore has left sensors out of it.
      */
     CompletableFuture<Void> fillNewCluster(@Nullable Backup rescued, boolean afterDisaster) {
         List<Backup> files = new ArrayList<>();
         if (rescued != null) {
             files.add(rescued);
         }
-        if (latest != null && (rescued == null || (rescued.lacksSensors() && afterDisaster))) {
+        if (latest != null
+                && (rescued == null || (rescued.lacksSensors() && (afterDisaster || followsUnfinishedRestore)))) {
             files.add(latest);
         }
         restoring = true;
@@ -168,7 +185,7 @@ final class Backups {
                 .exceptionallyCompose(failure -> {
                     log.accept("the restore failed: " + failure);
                     return Futures.after(replay.client().loop(), BEFORE_REPEATING.toNanos())
-                            .thenCompose(_ -> restoreUntilDone(backup, takesOver));
+                            .thenCompose(_ -> replaced ? Futures.done() : restoreUntilDone(backup, takesOver));
                 });
     }
 
@@ -263,6 +280,9 @@ final class Backups {
     }
 
     private <T> CompletableFuture<T> step(Function<IndexNode, CompletableFuture<T>> call, int tries) {
+        if (replaced) {
+            return CompletableFuture.failedFuture(new Refusal(Refusal.Code.CONFLICT, "the cluster has been replaced"));
+        }
         return replay.client()
                 .anyServer()
                 .callDirectly(SimClient.OPERATOR_TIMEOUT, (life, _) -> call.apply(life.node()))
