@@ -8,6 +8,7 @@ from checks.verdict import Verdict
 # By why a server must wait.
 WAITING = {
     "a power cut": ("P52", "after a power cut, nothing is served while one of three voters of the metadata is absent"),
+    "a power cut that cost voters": ("P52", "a bare majority of the voters serves nothing after a power cut"),
     "it was given seeds": ("P107", "a lone server with silent seeds serves nothing until it is told to"),
     "its first folder was put back": (
         "P107",

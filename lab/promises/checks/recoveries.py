@@ -43,6 +43,10 @@ def check_commands(history: History, verdict: Verdict) -> None:
         promise, rule, status = OUTDATED[event["what"]]
         if 200 <= event["status"] < 500:
             verdict.expect(promise, rule, event["status"] == status, event)
+    for event in history.of("key after a recovery", confirmed=False):
+        verdict.expect("P61", "a recovery of the metadata turns the keys off", event["status"] == 503, event)
+    for event in history.of("key after a recovery", confirmed=True):
+        verdict.expect("P61", "a key that is confirmed works with its old secret", event["status"] == 200, event)
     for event in history.of("old cluster serves"):
         verdict.expect("P141", "lost servers that start again wait until they are told to go on", event["told"], event)
     for event in history.of("old cluster asked"):

@@ -10,6 +10,7 @@ from driver.backups import Backups
 from driver.bystanders import Bystanders
 from driver.faults import Faults
 from driver.jobs import GaveUp, insist, together
+from driver.power_cuts import LONG_STOP_S, ask_while_it_waits
 from driver.recorder import now
 from driver.recoveries import Recoveries
 from driver.rescues import Rescue
@@ -50,6 +51,29 @@ class Disasters:
         self.health.heal()
         if rough and not rescue:
             self.cluster.note_files_set_aside(lost)
+        with self.audits.writes_held():
+            self.audits.audit("after a recovery")
+
+    def in_place(self) -> None:
+        """A power cut costs just under half of the metadata voters. After the recovery they return on their folders."""
+        voters = self.voters(self.health.heal(0))
+        lost = self.random.sample(voters, (len(voters) - 1) // 2)
+        survivors = self.faults.others(*lost)
+        with self.faults.fault("recovery", self.cluster.servers):
+            with self.losing(lost):
+                together(*[lambda n=n: self.cluster.signal(n, "KILL") for n in survivors])
+            sleep(LONG_STOP_S)
+            self.start_on_their_folders(survivors)
+            for attempt in ask_while_it_waits(self.api, self.random.choice(survivors), 15):
+                self.api.save("waiting", since="a power cut that cost voters", **attempt)
+            if self.recoveries.recover(lost, everything=True):
+                raise GaveUp("most servers survived, and the recovery named a rescue")
+            self.recoveries.confirm_keys()
+            self.recoveries.abandon_missing("a recovery")
+            sleep(8)  # For writes that the lost servers lack.
+            self.replace(lost, None, wiped=False)
+        self.health.heal()
+        self.cluster.note_files_set_aside(lost)
         with self.audits.writes_held():
             self.audits.audit("after a recovery")
 

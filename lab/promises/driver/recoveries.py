@@ -1,6 +1,7 @@
 """The operator's part in a forced recovery."""
 
 import os
+from time import sleep
 
 import city
 from driver.api import fingerprint
@@ -54,6 +55,13 @@ class Recoveries:
             self._revoked_key = self._push_key
         return rescue
 
+    def confirm_keys(self) -> None:
+        """Call it after a recovery of the metadata."""
+        self._try_key(confirmed=False)
+        insist(lambda: self.cluster.command("keys", "confirm", "--all"), "confirming the keys", 3)
+        sleep(2)  # A change to a key takes a second to apply.
+        self._try_key(confirmed=True)
+
     def try_revoked_key(self) -> None:
         """Call it once the cluster has healed. A server that hears too few others gives an unknown key a 503."""
         for n in self.cluster.running() if self._revoked_key else ():
@@ -85,6 +93,11 @@ class Recoveries:
     def _run_recovery(self, names: str) -> bool:
         """Says whether it has ended, or has named the rescue."""
         return self.cluster.command("servers", "recover", "--lost", names) or "harbinger rescue" in self.cluster.output
+
+    def _try_key(self, confirmed: bool) -> None:
+        for n in self.cluster.running():
+            exchange, _ = self.api.http.call("POST", "/v1/readings", [PUSH], {"X-Api-Key": self._push_key}, n)
+            self.api.save("key after a recovery", confirmed=confirmed, **exchange)
 
     def _try_old_token(self, old: str) -> None:
         for n in self.cluster.running():

@@ -11,6 +11,10 @@ simple(
 simple("P81", "a plain recovery after a power cut forces nothing", "plain recovery", {"generations": ["0.1", "0.2"]})
 simple("P141", "lost servers that start again wait until they are told to go on", "old cluster serves", {"told": False})
 simple("P141", "until then they save nothing and call no answer complete", "old cluster asked", {"served": True})
+simple("P61", "a recovery of the metadata turns the keys off", "key after a recovery", {"status": 200}, confirmed=False)
+simple(
+    "P61", "a key that is confirmed works with its old secret", "key after a recovery", {"status": 401}, confirmed=True
+)
 for what, (promise, rule, _) in OUTDATED.items():
     simple(promise, rule, "outdated", {"status": 200}, what=what)
 simple(
