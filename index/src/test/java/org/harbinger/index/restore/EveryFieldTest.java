@@ -16,6 +16,7 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.harbinger.api.Attributes;
 import org.harbinger.api.Kind;
+import org.harbinger.api.Reach;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.forecast.Fitter;
 import org.harbinger.core.forecast.History;
@@ -52,6 +53,12 @@ class EveryFieldTest {
               debt_ms: 80000000 last_seq: 5 kind: "bike-dock" answered_out: true missed_since_out: true moved_at_ms: EARLIER stay { since_ms: EARLIER }
               out_of_service_at { earliest_ms: LATELY latest_ms: LATELY }
               read_cap: 25
+            }""", """
+            id: "sleeper" heartbeat_s: 3600 on_wake: true reads_per_day: 24 carried {
+              debt_ms: 80000000 last_seq: 9 kind: "bike-dock" model_version: 3
+              reading { value: 7 seq: 8 taken_at_ms: LATELY }
+              stay { since_ms: EARLIER }
+              pushed { as_of_ms: LATELY numbers: 1 last_ms: LATELY lost_messages: 0x01040209 }
             }""");
 
     /** Notes for a shard as it places a sensor, which it does not store. */
@@ -173,7 +180,8 @@ class EveryFieldTest {
         assertChangedAtMost(
                 cluster,
                 SAID + SCHEDULE
-                        + "version carried.model_version carried.stay.visited carried.stay.start carried.stay.nudged_at_ms");
+                        + "version carried.model_version carried.stay.visited carried.stay.start carried.stay.nudged_at_ms"
+                        + " carried.pushed.lost_messages");
     }
 
     @Test
@@ -230,7 +238,10 @@ class EveryFieldTest {
                 id.equals("unread"),
                 false,
                 Map.of("note", note),
-                id.equals("unread") ? "post" : "");
+                id.equals("unread") ? "post" : "",
+                id.equals("sleeper") ? 3_600 : 0,
+                id.equals("sleeper") ? Reach.ON_WAKE : Reach.ALWAYS,
+                id.equals("sleeper") ? 24 : 0);
     }
 
     /** A debt may shrink only by the time that has passed. */
