@@ -76,6 +76,7 @@ class IntactShardsTest {
         cluster.settle();
         List<String> ofShard =
                 cluster.node().topology().shardsOf(TestCluster.KIND).getFirst().members();
+        Placing.moveMetadata(cluster, ofShard);
         return StrandedGroups.any(
                 cluster,
                 1,

@@ -47,6 +47,15 @@ class RecoveredMoveTest {
                 }
             }
         }
+        Placing.moveMetadata(
+                cluster,
+                cluster.running().stream()
+                        .filter(server -> !lost.contains(server))
+                        .toList());
+        assertThat(holders(cluster.node().topology(), inRecovered)).containsExactlyInAnyOrderElementsOf(holders);
+        assertThat(holders(cluster.node().topology(), inIntact))
+                .filteredOn(lost::contains)
+                .hasSizeLessThan(2);
         cluster.machine(lagging).crash();
         cluster.runSeconds(12);
     }

@@ -22,6 +22,7 @@ import org.harbinger.index.admin.ClusterStatus.Health;
 import org.harbinger.index.directory.BackedUp;
 import org.harbinger.index.metadata.BackupMark;
 import org.harbinger.index.metadata.MetadataCache;
+import org.harbinger.index.metadata.Server;
 import org.harbinger.index.metadata.ShardRange;
 import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.metadata.wire.GroupEntry;
@@ -181,15 +182,9 @@ class RecoveryStateTest {
         Topology later = cluster.node().topology();
         assertThat(later.cluster().getRepairs().getLoss().getUnnamed()).isFalse();
 
-        recoverWithout(
-                cluster,
-                later.directoryGroups().stream()
-                        .map(GroupEntry::getMembersList)
-                        .filter(servers -> later.groups().stream()
-                                .noneMatch(group ->
-                                        !group.hasDirectoryPartition() && servers.containsAll(group.getMembersList())))
-                        .findFirst()
-                        .orElseThrow());
+        List<String> apart = threeThatShareNoGroup(later);
+        Placing.move(cluster, later.directoryGroups().getFirst().getId(), apart);
+        recoverWithout(cluster, apart);
 
         assertThat(cluster.status().problems().getFirst().what()).contains("the directory may not know of");
         assertThat(restore(cluster, sensors)).isEmpty();
@@ -310,6 +305,18 @@ class RecoveryStateTest {
 
         cluster.await(recovery);
         cluster.assertHolds(sensors);
+    }
+
+    private static List<String> threeThatShareNoGroup(Topology metadata) {
+        List<String> apart = new ArrayList<>();
+        for (Server server : metadata.servers()) {
+            if (metadata.groups().stream()
+                    .map(GroupEntry::getMembersList)
+                    .noneMatch(members -> members.contains(server.name()) && !Collections.disjoint(members, apart))) {
+                apart.add(server.name());
+            }
+        }
+        return apart.subList(0, 3);
     }
 
     private static void recoverWithout(TestCluster cluster, List<String> lost) {

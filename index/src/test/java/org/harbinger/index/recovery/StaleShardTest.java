@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.harbinger.api.Kind;
@@ -165,25 +166,42 @@ class StaleShardTest {
                     cluster,
                     1,
                     loss -> loss.includesAPartition() == losesAPartition
-                            && kindWith(3, 3, loss).isPresent()
-                            && kindWith(0, 1, loss).isPresent());
+                            && spares(loss, loss.metadata().membersOf(Topology.METADATA_GROUP))
+                            && (losesAPartition
+                                    || loss.metadata().directoryGroups().stream()
+                                            .allMatch(partition -> spares(loss, partition.getMembersList())))
+                            && forcedKindOf(loss).isPresent()
+                            && intactKindOf(loss).isPresent());
         }
         stranded = losses.getFirst();
         survivor = stranded.holders().getFirst();
-        forcedKind = kindWith(3, 3, stranded).orElseThrow();
-        intactKind = kindWith(0, 1, stranded).orElseThrow();
+        forcedKind = forcedKindOf(stranded).orElseThrow();
+        intactKind = intactKindOf(stranded).orElseThrow();
     }
 
-    /** A kind whose shard has so many replicas on the loss's holders. */
-    private static Optional<String> kindWith(int least, int most, StrandedGroups loss) {
+    /** The survivor restarts, and so cannot make up a majority with just one other. */
+    private static boolean spares(StrandedGroups loss, List<String> members) {
+        return shareOneAtMost(loss.holders(), members);
+    }
+
+    private static boolean shareOneAtMost(List<String> servers, List<String> others) {
+        return servers.stream().filter(others::contains).count() <= 1;
+    }
+
+    private static Optional<String> forcedKindOf(StrandedGroups loss) {
+        return kindOn(loss.metadata(), loss.holders()::containsAll);
+    }
+
+    /** Its shard outlives the loss, and {@link #stallTheRecount} too. */
+    private static Optional<String> intactKindOf(StrandedGroups loss) {
+        List<String> partition = loss.metadata().directoryGroups().getFirst().getMembersList();
+        return kindOn(loss.metadata(), members -> spares(loss, members) && shareOneAtMost(partition, members));
+    }
+
+    private static Optional<String> kindOn(Topology metadata, Predicate<List<String>> members) {
         return Kind.BUILT_IN.stream()
                 .map(Kind::name)
-                .filter(kind -> {
-                    long replicas = loss.metadata().shardAt(kind, 0).members().stream()
-                            .filter(loss.holders()::contains)
-                            .count();
-                    return least <= replicas && replicas <= most;
-                })
+                .filter(kind -> members.test(metadata.shardAt(kind, 0).members()))
                 .findFirst();
     }
 

@@ -25,6 +25,12 @@ class SurvivorOutsideTheMetadataTest {
         cluster.runSeconds(45);
         List<String> lost = new ArrayList<>(metadata().membersOf(shard));
         assertThat(lost).doesNotContain(survivor);
+        Placing.moveMetadata(
+                cluster,
+                cluster.running().stream()
+                        .filter(server -> !lost.contains(server))
+                        .toList());
+        assertThat(metadata().membersOf(shard)).containsExactlyInAnyOrderElementsOf(lost);
         lost.forEach(server -> cluster.machine(server).losePower());
         cluster.start(survivor);
         cluster.runSeconds(10);
