@@ -187,7 +187,8 @@ final class Elections {
             replica.core.node.toFollower(in.getTerm());
         } else if (late != null && seconded) {
             seconders.add(voter);
-            if (isQuorumWith(seconders)) {
+            // Slow servers are found one by one, so others may have been since this replica asked.
+            if (isQuorumWith(seconders) && isOnlySlowVoter(late)) {
                 onSupport(Messages.takeOver(
                         late, replica.address(late, replica.envelope().setTakeOver(replica.core.last()))));
             }
