@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -146,9 +147,10 @@ class PreemptedCommitTest {
             return List.of(this);
         }
 
+        /** One loop, counted as often as the other servers have loops. A server with fewer cores would be given fewer leads. */
         @Override
         public List<Loop> queryLoops() {
-            return List.of(host.loops().getFirst());
+            return Collections.nCopies(host.queryLoops().size(), host.loops().getFirst());
         }
 
         @Override

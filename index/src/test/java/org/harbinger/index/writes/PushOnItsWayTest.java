@@ -79,24 +79,34 @@ class PushOnItsWayTest {
         assertThat(push.isCompletedExceptionally()).isEqualTo(reading == 3);
     }
 
-    /** Stalls the disks of most of the shard's servers. Gives the server that took the push. */
+    /**
+     * Stalls the disks of the shard's two followers. The metadata and the directory get five copies first, so that they keep their
+     * majorities wherever they are. Gives the server that took the push.
+     */
     private IndexNode logPushThatCannotCommit() {
-        var groups = cluster.node().topology().groups();
-        List<String> stalled = shard.stream()
-                .map(spared ->
-                        shard.stream().filter(name -> !name.equals(spared)).toList())
-                .filter(pair -> groups.stream()
-                        .noneMatch(group ->
-                                !group.hasShard() && group.getMembersList().containsAll(pair)))
+        cluster.await(cluster.admin().changeSettings(settings -> settings.withReplicas(3, 5)));
+        cluster.runSeconds(60);
+        var groups = cluster.settle().groups();
+        assertThat(groups)
+                .filteredOn(group -> List.of("map", "directory").contains(group.holds()))
+                .hasSize(3)
+                .allMatch(group -> group.copies() == 5);
+        var docks = groups.stream()
+                .filter(group -> group.holds().equals(TestCluster.KIND))
                 .findFirst()
                 .orElseThrow();
+        metadata = groups.getFirst().members();
+        shard = docks.members();
+        List<String> stalled =
+                shard.stream().filter(name -> !name.equals(docks.leader())).toList();
         IndexNode node = cluster.node(metadata.stream()
                 .filter(name -> !stalled.contains(name))
                 .findFirst()
                 .orElseThrow());
         stalled.forEach(name -> cluster.machine(name).disk().setHung(true));
-        var _ = TokenHolder.FIRST.at(node, at -> push(at, 9));
+        CompletableFuture<?> push = TokenHolder.FIRST.at(node, at -> push(at, 9));
         cluster.sim.runFor(Duration.ofMillis(100));
+        assertThat(push).isNotDone();
         return node;
     }
 
