@@ -49,7 +49,7 @@ Neither was long enough for the hourly budget. The first run broke these:
 | P152: `usage` once counted 9,686 contacts, of at most 9,660 | It was asked 0.2 s before the power cut. We take those for contacts that were charged and never sent, and did not prove it. |
 | P27, P28, P43, P50, P52, P56, P75, P100 | These are time bounds, and whole answers outside faults. The examples that we read were stalls of a starved process. |
 
-`in-place` is a new stage: a power cut costs two of five voters, the rest must wait, and the operator recovers and confirms the keys. It passed. Budgets are spent for 260 s after it, so that run had few readings: 1,483 cases of P5, against 53,542.
+`in-place` is a new stage: a power cut costs two of five voters, the rest must wait, and the operator recovers and confirms the keys. It passed, and each of its three checks catches its planted lie. Budgets are spent for 260 s after it, so that run had few readings: 1,483 cases of P5, against 53,542.
 
 ## What held
 
@@ -59,7 +59,7 @@ Neither was long enough for the hourly budget. The first run broke these:
 - **The stated generation, and the write that leaves a silent server.** By reading only. Such a write is treated as one whose connection broke.
 - **Returning servers.** In 36 simulated runs over nine layouts of zones, single servers and whole zones died and returned in any order that left a majority, with up to 20 replicas kept.
   After each step every server took a write and gave a whole answer. A returning server was always ready within 90 s, and stayed so for the 15 s that we watched.
-- **The upgrade from 0.4.0,** with `lab/upgrade` on d7340806. All 72,129 queries were whole, and the promises held. That is three servers, so the move of a larger 0.4.0 cluster into crews was not run.
+- **The upgrade from 0.4.0,** with `lab/upgrade` on d7340806. All 72,129 queries were whole, and the promises held. So it was for seven servers on 1264c044, in one roll with 36,017 queries. Those form one crew, so an upgrade into several was not run.
 - **The burn.** On d7340806 we began at seed 31,200,001, and stopped for lack of cores after about ten, of which none had failed. Seeds 31,200,011 to 31,200,016 pass on 1264c044. So do 40,312,001 to 40,312,006, which lose whole zones.
 
 ## The tests that were changed
