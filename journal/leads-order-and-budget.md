@@ -21,7 +21,7 @@
 | A forced recovery gives a shard an older share of a device. | [Fixed](bugs/stuck-recount-doubles-share.md) |
 | Nobody pays for a report just after a move. | True, but the report is among [the tries that nobody hears](bugs/lowered-budget.md), which the reads pay for anyway. Every budget from 11 to 30 holds: `LoweredBudgetOnALossyRadioTest.shouldKeepThemThroughAMoveToAnotherShardJustBeforeAReport`. |
 | An arm that never existed is abandoned. | Not for a change of endpoint after it has ended. [Confirmed, and open](bugs/abandons-arm-of-silent-sensor.md) for a sensor that is silent through two changes of gateway. |
-| 5,000 queries cost twice the contacts of 50. | Not reproduced. Fifteen bursts over 40 docks cost 154, 156 and 201 contacts on three seeds, where bursts of 50 cost 145, 156 and 195. `HerdContactsTest` runs the first five. The first run's script is lost. Demand counts 2 queries a second at one place, so a herd that took longer to send would count for more. |
+| 5,000 queries cost twice the contacts of 50. | Not reproduced. Fifteen bursts over 40 docks cost 154, 156 and 201 contacts on three seeds, where bursts of 50 cost 145, 156 and 195. `HerdContactsTest` runs five bursts over 400 docks, where the two differ by about 1% at most on 20 seeds, and by 41% or more on three once every query of a herd counts as demand. Over 40 docks they differ by 3% on average, but by up to 31% on one seed, when only one run finds a false claim and its price halves. The first run's script is lost. Demand counts 2 queries a second at one place, so a herd that took longer to send would count for more. |
 | `usage` is above the devices' count. | It counts a probe whose outcome was lost, as the ledger does. No server can tell whether that was transmitted: `UsageTest.shouldCountAProbeWhoseOutcomeIsLostAsTheLedgerDoes`. The manual now says so. |
 | A former gateway reads after its cancel was answered. | A cancel is repeated if its outcome is lost in a move, as the manual says. It is paid for, and abandons nothing: `FormerGatewayTest.shouldRepeatOnlyACancelWhoseOutcomeWasLostInAMoveToAnotherShard`. The seven real cases were not run again; [seven earlier ones](bugs/cancel-through-former-gateway.md) were traced. |
 | A sensor is read again within 5 s amid faults. | [Fixed](bugs/new-leader-reads-again.md) |

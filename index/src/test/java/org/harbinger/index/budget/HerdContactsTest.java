@@ -17,7 +17,10 @@ import org.harbinger.protocol.Radio;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Forty docks wander around a threshold, and a burst of queries at the default confidence comes once a minute. */
+/**
+ * Four hundred docks wander around a threshold, and a burst of queries at the default confidence comes once a minute. With far fewer, one
+ * surprising reading moves the price by more than the size of a burst does.
+ */
 class HerdContactsTest {
     private static final Query QUERY =
             Query.of(TestCluster.KIND, new Area.Circle(51.5, -0.12, 2_000), Range.atLeast(5), Mode.RELIABLE);
@@ -27,7 +30,7 @@ class HerdContactsTest {
     void fiveThousandQueriesCostLittleMoreThanFifty(long seed) {
         int few = contactsInFiveBursts(seed, 50);
 
-        assertThat(few).isGreaterThan(20);
+        assertThat(few).isGreaterThan(200);
         assertThat((double) contactsInFiveBursts(seed, 5_000)).isLessThanOrEqualTo(1.1 * few);
     }
 
@@ -52,8 +55,8 @@ class HerdContactsTest {
         cluster.gateway("north").crash();
         cluster.startGateway("north");
         cluster.await(cluster.registry()
-                .putAll(IntStream.range(0, 40)
-                        .mapToObj(n -> Sensor.of("d" + n, TestCluster.KIND, "north", 51.5 + n * 1e-4, -0.12))
+                .putAll(IntStream.range(0, 400)
+                        .mapToObj(n -> Sensor.of("d" + n, TestCluster.KIND, "north", 51.5 + n * 1e-5, -0.12))
                         .toList()));
         for (int step = 0; step < 60; step++) {
             cluster.search("s0", QUERY);

@@ -20,11 +20,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ForgottenMoveTest implements Radio {
     private static final Sensor BEFORE = at(51.5);
     private static final Sensor MOVED = at(52.5);
+    private static final int QUIET_SECONDS = 150;
 
     private final TestCluster cluster = withGauge(new TestCluster(5, 3));
     private long sampledMillis;
     private TestCluster asked = cluster;
     private int answers;
+    private long answeredMillis;
 
     @BeforeEach
     void sample() {
@@ -250,6 +252,7 @@ class ForgottenMoveTest implements Radio {
 
     private Registered read(Sensor sensor) {
         asked.runSeconds(300);
+        awaitQuiet();
         int earlier = answers;
         asked.demand(sensor);
         asked.runSeconds(2);
@@ -257,6 +260,13 @@ class ForgottenMoveTest implements Radio {
             throw new IllegalStateException("the gauge was not read");
         }
         return asked.await(asked.registry().get(sensor.id()));
+    }
+
+    /** The planner reads at random a gauge that it knows nothing of, and an old sample is followed by a pause. */
+    private void awaitQuiet() {
+        for (int waits = 0; waits < 5 && asked.sim.nowMillis() - answeredMillis < QUIET_SECONDS * 1_000; waits++) {
+            asked.runSeconds(QUIET_SECONDS);
+        }
     }
 
     @Override
@@ -267,6 +277,7 @@ class ForgottenMoveTest implements Radio {
     @Override
     public void transmit(String sensor, long seq, Consumer<Reply> done) {
         answers++;
+        answeredMillis = asked.sim.nowMillis();
         done.accept(Reply.aged(4, asked.sim.nowMillis() - sampledMillis));
     }
 }

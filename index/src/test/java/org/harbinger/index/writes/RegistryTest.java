@@ -277,14 +277,14 @@ class RegistryTest {
                 cluster.await(registry.delete("dock"));
             }
             cluster.await(registry.put(sensor));
-            cluster.runSeconds(1);
+            // A sensor that arrives in a shard owing for a read rests there for five seconds.
+            cluster.runSeconds(6);
             cluster.demand(sensor);
-            cluster.runSeconds(5);
         }
 
         // A fresh bucket holds 3 reads and gains one in 130 s, so each refill would show as more.
         List<TestCluster.Transmission> sent = cluster.transmissions.get("dock");
-        assertThat(sent).hasSizeBetween(2, 3);
+        assertThat(sent).hasSize(3);
         assertThat(sent).extracting(TestCluster.Transmission::seq).isSorted().doesNotHaveDuplicates();
     }
 
