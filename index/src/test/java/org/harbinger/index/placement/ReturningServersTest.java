@@ -48,6 +48,8 @@ class ReturningServersTest {
         cluster.runSeconds(awaySeconds);
         write("while away");
         assertThat(places()).isEqualTo(places);
+        assertThat(cluster.status().problems())
+                .noneMatch(problem -> problem.what().contains("three copies, since"));
         zone(first).forEach(cluster::start);
         zone(first).forEach(this::awaitReady);
         zone(second).forEach(server -> cluster.machine(server).losePower());

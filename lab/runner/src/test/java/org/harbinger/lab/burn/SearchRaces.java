@@ -4,6 +4,7 @@ import java.lang.reflect.Field;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.harbinger.api.Query;
 import org.harbinger.api.Range;
 import org.harbinger.core.search.ForecastTime;
 import org.harbinger.core.search.Scope;
@@ -28,9 +29,9 @@ public final class SearchRaces {
     /** No bug: the product must keep its promises. */
     public static final class Preempted {
         @Replaces(call = "ShardSearch.forecast", in = "index.search")
-        public static void forecast(ShardSearch search, Range range, ForecastTime time, Scope scope, int from, int to)
+        public static void forecast(ShardSearch search, Query query, ForecastTime time, Scope scope, int from, int to)
                 throws ReflectiveOperationException {
-            forecastEarly(search, range, time, scope, from, to);
+            forecastEarly(search, query, time, scope, from, to);
         }
 
         private Preempted() {}
@@ -39,9 +40,9 @@ public final class SearchRaces {
     /** A bug that only preemption shows: a search does not notice that a sensor was written after its forecast was made. */
     public static final class WritesUnnoticed {
         @Replaces(call = "ShardSearch.forecast", in = "index.search")
-        public static void forecast(ShardSearch search, Range range, ForecastTime time, Scope scope, int from, int to)
+        public static void forecast(ShardSearch search, Query query, ForecastTime time, Scope scope, int from, int to)
                 throws ReflectiveOperationException {
-            forecastEarly(search, range, time, scope, from, to);
+            forecastEarly(search, query, time, scope, from, to);
         }
 
         @Replaces(call = "TileVersions.mayBeWrittenSince", in = "core.search")
@@ -66,9 +67,10 @@ public final class SearchRaces {
         private StaleRows() {}
     }
 
-    private static void forecastEarly(ShardSearch search, Range range, ForecastTime time, Scope scope, int from, int to)
+    private static void forecastEarly(ShardSearch search, Query query, ForecastTime time, Scope scope, int from, int to)
             throws ReflectiveOperationException {
-        search.forecast(range, time, scope, from, to);
+        search.forecast(query, time, scope, from, to);
+        Range range = query.range();
         if (from == to || !time.isNow()) {
             return;
         }
