@@ -10,7 +10,7 @@ We had [chosen Shenandoah](query-path.md#the-collector-again) at 9,000 a second,
 The whole of `harborline-peak`, seed 7719, was loaded once and copied. Two clusters of three servers then ran side by side on a 32-core AMD EPYC virtual machine, each server with four cores and 4 GB.
 For each row all three were killed and started again on the same folders, with other flags. So the sensors' budgets aged from row to row.
 The load was an open-loop generator in C, which sends default JSON over plain HTTP/1.1. **It follows no cursor and checks no promise,** only that each answer says that it is complete.
-**Each cell is one spell of 8 to 15 s,** so only large differences count. The scripts and the counters are in 72c267e7.
+**Each cell is one spell of 8 to 15 s,** so only large differences count. The scripts and counters were throwaway code, and are not in the repository.
 
 A cell has the no-wait p99 in ms, the cores in use, and the share that failed, if any did.
 
