@@ -22,3 +22,21 @@ We read the traces of those two and of seven more, on c11a8bfd. A seed's course 
 [A death and a restart among three](bugs/dead-then-restart.md) did not occur in this sample. `DeadThenRestartTest` has its expected failure.
 
 **Outcome.** Each step in the sample is one of these known waits. Wait A is by far the most common.
+
+## After one holder could be spared
+
+We ran 368 fresh seeds on 85363775: 31300001 to 31300308, and 31400001 to 31400060. Planned disasters are left out of the counts.
+
+| Servers | Seeds | Forced a recovery | Waited for a smaller step | Needed either |
+|---|--:|--:|--:|--:|
+| 4 | 70 | 12 | 6 | 16 |
+| 5 to 9 | 298 | 30 | 20 | **46, or 15%** |
+
+The target is 2%. Before [one holder could be spared](sparing-one-holder.md), 16 of 30 other seeds needed the operator. We have not traced these 46, so we do not know that each is a wait which the rules require.
+
+Two seeds failed, and both do so again when run alone.
+
+| Seed | Failure | Cause |
+|---|---|---|
+| 31300048 | Ages about 7 s too young, in 860 rows | Not traced. Most servers were suspended, while one started with its clock a minute behind. |
+| 31300194 | The cluster was not healthy in time. | A dead server was its zone's only one, and [such a zone keeps its places for ten minutes](returning-servers.md). Its groups had four copies meanwhile. |

@@ -43,3 +43,8 @@ Each takes an operator's mistake or an earlier release, but the first destroys a
 
 What can no longer arise is deleted: the record of recoveries from before version 9, the rule for a recovery that missed one fork, a lone server's questions to strangers, and six guards for version 9.
 If an earlier release left such a pair of histories, they are now plain rivals. Neither discards anything, and `MissedFinalizingTest` keeps each side in turn, on real folders of 0.3.0.
+
+## On real servers
+
+Five servers with 100,000 sensors lost power for 37 s under traffic, and one stayed dead. From 25 s after the power was back, every answer was complete, with no operator. None of 959 acknowledged registrations was missing.
+The script `plain_recover_forces_sound_groups.py` used to wait for the advice to run `servers recover`, which no longer comes. It now waits for the metadata's leader, and its check is the same.

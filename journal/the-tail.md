@@ -113,3 +113,8 @@ We kept it, because a flood behind a pool of connections looks like a herd behin
 - **Running Shenandoah and the compiler only on idle cores** (`SCHED_IDLE`). The cycles then filled 60% to 95% of the time, and ended in pauses of 220 to 550 ms.
 - **A short goal for G1's pauses.** A pause took nearly as long with a tenth of the young generation, and came ten times as often.
 - **That one site made most of the garbage.** A query allocates about 20 kB. The largest site has 8%, and the columns of scopes and rows together about a third.
+
+## In the whole trial
+
+[Three runs in turn with 0.4.0](../docs/results/speed.md#beside-040), with the shipped flags and a sample of the answers checked, were much worse than the spells above. At 36,000 a second the no-wait p99 was 21 to 133 ms, where one spell here had 8.3.
+Those runs had heaps of 4 GB with no fixed young generation, no cache for the JVM, and spells of 30 s. We have not found which of these matters. So the rate inside the bounds has not risen.
