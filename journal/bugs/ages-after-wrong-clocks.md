@@ -97,3 +97,13 @@ The test that is expected to fail stops its gateway, and still fails. That shard
 **Why no rule can mend that.** Take a stop of 70 s with the clock set back by 60, and a stop of 10 s with a true clock. With no clock that outlasted the stop, the disk and every input are the same, so the answer is too.
 An age that is right for the second is too young for the first, and the step can be of any size. So the only safe answer is no age after any reboot, which means reading every sensor again. The brief forbids that.
 This does not cover a step of under 5 s beside a running gateway, or a second gateway that stayed up. [Any gateway is now a witness](../gateways-as-witnesses.md), of a step of over 2 s, and for a lone server also by its wall clock.
+
+## A restart inside a suspend
+
+Burn seed 31300048 gave 860 ages that were 7 s too young. All servers were suspended. After 5 s one was restarted with its clock a minute behind, and after 6 s another woke.
+The first carried its former time on by the uptime, which had stood still too. The second saw its wall clock leap by 6 s and asked the first, whose time matched its own *without* the leap. So it took a true suspend for a jump.
+
+A running server whose clock steps back says that it may be behind. One that finds the step as it starts did not. Now a server is no witness against a suspend while its time is ahead of its wall clock, until a majority has upheld that time.
+Putting such a server in doubt, like a running one, was the other option. Three that restart together with their clocks behind would then drop all dates, where today their ages stay true.
+
+The new case of `SuspendWithWrongClockTest` failed before, on three servers and on five.

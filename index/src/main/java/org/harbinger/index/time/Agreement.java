@@ -39,6 +39,11 @@ record Agreement(int others, List<Answer> answers) {
             return !mayBeBehind && isNear(own, lead);
         }
 
+        /** Its wall clock has stepped back, perhaps while it was stopped, and no majority has since said that this hid no suspend. */
+        boolean mayLackASuspend() {
+            return standing != Standing.UPHELD && own - wall >= APART_MILLIS;
+        }
+
         /** Whether its wall clock has left its own time for this one. */
         boolean wasSetTo(long lead) {
             return isNear(wall, lead) && !isNear(wall, own);
@@ -72,7 +77,8 @@ record Agreement(int others, List<Answer> answers) {
 
     /** Whether a gain of the wall clock was no suspend: more servers keep the time without it than with it. */
     boolean deniesSuspend(long own, long gainMillis) {
-        return count(answer -> answer.keeps(own)) > count(answer -> answer.keeps(own + gainMillis));
+        return count(answer -> answer.keeps(own) && !answer.mayLackASuspend())
+                > count(answer -> answer.keeps(own + gainMillis));
     }
 
     /**

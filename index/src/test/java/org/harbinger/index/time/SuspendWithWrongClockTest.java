@@ -118,6 +118,26 @@ class SuspendWithWrongClockTest {
         assertAllKeepTheRightTime(cluster);
     }
 
+    /** Burn seed 31300048. Its uptime stood still too, so the time that it carries on with lacks the suspend. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void shouldNotTakeTheWordOfAServerThatRestartedBehindAgainstASuspend(int servers) {
+        TestCluster cluster = new TestCluster(1, servers);
+        cluster.settle();
+        cluster.runSeconds(10);
+        cluster.running().forEach(server -> cluster.machine(server).suspend());
+        cluster.runSeconds(7);
+        cluster.machine("s1").crash();
+        cluster.machine("s1").clock().jump(Duration.ofMinutes(-1));
+        cluster.start("s1");
+        cluster.runSeconds(1);
+        cluster.machine("s2").resume();
+        cluster.runSeconds(4);
+
+        assertThat(errorMillis(cluster, "s1")).isBetween(-2_000L, 2_000L);
+        assertThat(errorMillis(cluster, "s2")).isBetween(-2_000L, 2_000L);
+    }
+
     /** As virtual machines whose wall clocks stood still too, until NTP came to each. */
     @Test
     void shouldCountASuspendThatTheWallClocksShowOneByOne() {
