@@ -26,6 +26,9 @@ At first a zone kept its places until the operator drained it. The first burn se
 So the places are now given up after ten minutes, or as soon as a running server has under half of the average burden, which a new one has.
 A new leader of the metadata starts the ten minutes again. A cluster whose zones are so uneven that some server is always that light keeps no places, and behaves as before.
 
+Burn seed 31300194 then lost the only server of a zone, in a cluster of seven. Its groups had three or four copies for ten minutes beside idle servers, where a dead server is promised a repair in two.
+Waiting bought no safety there: a group on a, a, b, b is stopped by the loss of either zone, and one on a, a, a, b, b only by that of a. It saved only one server's copying. So a zone of one server now keeps its places only if fewer than five others run.
+
 ## Readiness
 
 `Rejoining` holds `/readyz` back until the server votes in every group that counts on it. It does so only after a start. A check that stayed on could take overloaded servers out of the load balancer one after another.

@@ -38,5 +38,5 @@ Two seeds failed, and both do so again when run alone.
 
 | Seed | Failure | Cause |
 |---|---|---|
-| 31300048 | Ages about 7 s too young, in 860 rows | Not traced. Most servers were suspended, while one started with its clock a minute behind. |
-| 31300194 | The cluster was not healthy in time. | A dead server was its zone's only one, and [such a zone keeps its places for ten minutes](returning-servers.md). Its groups had four copies meanwhile. |
+| 31300048 | Ages about 7 s too young, in 860 rows | [A server that restarted inside a suspend](bugs/ages-after-wrong-clocks.md#a-restart-inside-a-suspend) was believed against it. Fixed. |
+| 31300194 | The cluster was not healthy in time. | A dead server was its zone's only one, and [such a zone keeps its places for ten minutes](returning-servers.md). Its groups had four copies meanwhile. Fixed. |

@@ -13,7 +13,8 @@ import org.harbinger.index.metadata.wire.GroupEntry;
 /**
  * The zones that have no running server, while fewer than three others have. Whatever took their places in a group would give one
  * zone its majority, and would have to be undone when they return. So they keep their places, as long as the group has three running
- * servers. They lose them after ten minutes, or when a server is added. For one thread at a time.
+ * servers. They lose them after ten minutes, or when a server is added. A zone of one server is only a dead server, and is replaced
+ * as usual if five others run. For one thread at a time.
  */
 public final class DarkZones {
     /** A zone's servers do not all return at the same moment. */
@@ -53,10 +54,13 @@ public final class DarkZones {
         Set<String> lit = running.stream()
                 .map(name -> topology.requireServer(name).zone())
                 .collect(Collectors.toSet());
-        return topology.servers().stream()
+        long leastServers = running.size() < Replicas.LARGEST_SIZE ? 1 : 2;
+        Map<String, Long> sizes = topology.servers().stream()
                 .map(Server::zone)
                 .filter(zone -> !zone.isEmpty() && !lit.contains(zone))
-                .collect(Collectors.toSet());
+                .collect(Collectors.groupingBy(zone -> zone, Collectors.counting()));
+        sizes.values().removeIf(size -> size < leastServers);
+        return sizes.keySet();
     }
 
     /** Goes by heartbeats, since the servers of a zone are not all marked as down in one round. */

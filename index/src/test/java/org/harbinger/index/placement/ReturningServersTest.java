@@ -127,6 +127,18 @@ class ReturningServersTest {
         assertThat(places()).allMatch(servers -> !servers.contains("s4") && servers.size() == (added ? 5 : 3));
     }
 
+    /** Burn seed 31300194. */
+    @Test
+    void shouldReplaceADeadServerAsUsualThoughItWasItsZonesOnlyOne() {
+        begin("aaabbbc");
+
+        cluster.machine("s6").losePower();
+        cluster.runSeconds(90);
+
+        assertThat(places()).allMatch(servers -> !servers.contains("s6"));
+        assertThat(cluster.status().groups()).allMatch(group -> group.copies() == 5);
+    }
+
     @Test
     void shouldStillReplaceAServerThatDiesWhileAZoneIsAway() {
         begin("abcabcabc");
