@@ -27,6 +27,8 @@ function cluster(context) {
   const asked = { a: 0, b: 0 };
   /** @type {Record<string, number>} */
   const statuses = { a: 200, b: 200 };
+  /** @type {Record<string, Record<string, string>>} */
+  const headers = { a: {}, b: {} };
   let looksAtClock = 0;
   context.mock.method(performance, "now", () => {
     assert.ok(++looksAtClock < 20_000, "the client spins, and lets no timer run");
@@ -44,7 +46,10 @@ function cluster(context) {
     const { hostname, pathname } = new URL(url);
     asked[hostname] += pathname === "/healthz" ? 0 : 1;
     return new Promise((resolve, reject) => {
-      after(() => resolve(Response.json(answer([]), { status: statuses[hostname] })), replyMs[hostname]);
+      after(
+        () => resolve(Response.json(answer([]), { status: statuses[hostname], headers: headers[hostname] })),
+        replyMs[hostname],
+      );
       signal?.addEventListener("abort", reject);
     });
   });
@@ -67,7 +72,7 @@ function cluster(context) {
   async function warmUp() {
     for (let i = 0; i < 30; i++) await timed(client.search(NO_WAIT));
   }
-  return { client, replyMs, statuses, asked, timed, warmUp };
+  return { client, replyMs, statuses, headers, asked, timed, warmUp };
 }
 
 test("asks a second server as soon as the first is slower than usual", async (context) => {
@@ -75,6 +80,13 @@ test("asks a second server as soon as the first is slower than usual", async (co
   await warmUp();
   replyMs.a = 60_000;
   assert.ok((await timed(client.search(NO_WAIT))) <= 15);
+});
+
+test("leaves a server that says it is slow", async (context) => {
+  const { headers, asked, warmUp } = cluster(context);
+  headers.a = { "Harbinger-Slow": "true" };
+  await warmUp();
+  assert.deepEqual(asked, { a: 1, b: 29 });
 });
 
 test("takes a slow network for normal", async (context) => {

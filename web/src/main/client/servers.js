@@ -47,7 +47,7 @@ export class Unanswered extends HarbingerError {
 /** @typedef {{server: number, error: HarbingerError, unreachable?: boolean}} Failure */
 
 /**
- * Gets each read answered by some server. The one that last gave a complete answer is asked first. The next is asked
+ * Gets each read answered by some server. The one that last gave a complete answer is asked first, unless it said that it is slow. The next is asked
  * when it fails, or as well when it is late by the measured latency, or its `Link` says to leave.
  * An incomplete answer, or a 429, is worth one other server's opinion.
  * If none of those asked has a complete answer, the next read turns to those that come after them.
@@ -176,7 +176,7 @@ export class Servers {
           continue;
         }
       } else if (outcome.complete) {
-        this.#preferred = outcome.server;
+        this.#preferred = (outcome.server + (outcome.headers.has("Harbinger-Slow") ? 1 : 0)) % count;
         this.#lastInVain = undefined;
         this.#links[outcome.server].wonRace();
         if (request.waitMs === 0) this.#latency.add(outcome.tookMs);

@@ -55,6 +55,7 @@ paths:
         If those are fewer than `limit`, the unchecked sensors whose evidence is too old or missing follow them, even if they are nearer.
         A server that does not hold the sensors at a circle's centre lists the URLs of those that do in `Harbinger-Holders`, separated by spaces. One that holds them does so now and then.
         With no area it names the holders of the kind's first shard, where such queries share their work.
+        A server that is short of CPU adds `Harbinger-Slow: true` to every reply, so that its callers can prefer another.
       security: [{}, {key: []}, {operator: []}]
       responses:
         "200":
@@ -898,7 +899,7 @@ paths:
     get:
       operationId: checkReadiness
       tags: [Cluster]
-      summary: Whether the server has joined its cluster, warmed up and got its votes back, is not cut off from most others, and is not stopping
+      summary: Whether the server has joined its cluster, warmed up and got its votes back, is neither cut off from most others nor far shorter of CPU, and is not stopping
       security: []
       parameters:
         - {name: caught_up, in: query, schema: {type: boolean}, description: "Also require that every replica here is up to date, so that the next server may be restarted"}

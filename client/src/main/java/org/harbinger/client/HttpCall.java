@@ -190,6 +190,9 @@ final class HttpCall<T> extends Call<T, ServerLink> {
         if (holders != null && request.place() != null) {
             lane.holders().learn(request.place(), holders);
         }
+        if (response.header(SearchUrl.SLOW_HEADER) != null) {
+            attempt.discouraged();
+        }
         if (response.status() == 429) {
             lane.noteOverload();
         }

@@ -99,6 +99,20 @@ class SitesTest {
     }
 
     @Test
+    void aServerThatSaysItIsSlowGetsFewSearchesUntilItStopsSayingSo() {
+        world.replyHeaders = server ->
+                name -> server.getHost().equals("a") && SearchUrl.SLOW_HEADER.contentEquals(name) ? "true" : null;
+        search(500);
+        searched.clear();
+        search(1_000);
+
+        assertThat(Collections.frequency(searched, "a")).isBetween(1, 5);
+        world.replyHeaders = _ -> _ -> null;
+        search(500);
+        assertThat(Collections.frequency(searchedAfterAWhile(), "a")).isGreaterThan(20);
+    }
+
+    @Test
     void searchesFollowAChangeOfDistances() {
         searchedAfterAWhile();
 

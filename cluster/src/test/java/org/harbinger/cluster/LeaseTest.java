@@ -79,6 +79,62 @@ class LeaseTest {
     }
 
     @Test
+    void aHolderWithASlowDiskKeepsItsLeaseAndDelaysNoWrite() {
+        String slow = followers.getFirst();
+        cluster.machine(slow).disk().slow(Duration.ofMillis(60));
+        long waitedMillis = 0;
+        for (int write = 0; write < 100; write++) {
+            assertThat(readsAtOnce(slow)).isTrue();
+            waitedMillis += millisToWrite();
+            pass(20);
+        }
+        assertThat(waitedMillis).isLessThan(100 * 6);
+    }
+
+    /** The leader still believes that the follower has the entry in memory. */
+    @Test
+    void aHolderThatLosesAQueuedEntryShowsNothingFromBeforeIt() {
+        String slow = followers.getFirst();
+        cluster.machine(slow).disk().slow(Duration.ofMillis(400));
+        millisToWrite();
+        pass(2_000);
+        cluster.machine(leader).disk().slow(Duration.ofSeconds(3));
+        cluster.machine(followers.getLast()).disk().slow(Duration.ofSeconds(3));
+        CompletableFuture<?> write = replica(leader).propose(Register.write(7, 0));
+        pass(2);
+        cluster.machine(slow).losePower();
+        cluster.machine(slow).disk().slow(Duration.ofMillis(1));
+        cluster.boot(slow);
+
+        int readsAfterWrite = 0;
+        for (int millis = 0; millis < 15_000; millis++) {
+            pass(1);
+            if (cluster.on(slow).local(GROUP) != null && readsAtOnce(slow) && write.isDone()) {
+                assertThat(replica(slow).appliedIndex())
+                        .isEqualTo(replica(leader).appliedIndex());
+                readsAfterWrite++;
+            }
+        }
+        assertThat(readsAfterWrite).isPositive();
+    }
+
+    @Test
+    void aServerThatDeclinesLeasesDelaysNoWrite() {
+        String slow = followers.getFirst();
+        cluster.on(slow).declineLeases(true);
+        for (int look = 0; look < 8; look++) {
+            assertThat(readsAtOnce(slow)).isFalse();
+            pass(50);
+        }
+        cluster.machine(slow).pause();
+
+        assertThat(millisToWrite()).isLessThan(30);
+        cluster.machine(slow).resume();
+        cluster.on(slow).declineLeases(false);
+        cluster.runUntil(() -> readsAtOnce(slow));
+    }
+
+    @Test
     void aSuspendEndsALeaseThatItsOwnClockWouldKeep() {
         String sleeper = followers.getFirst();
         cluster.machine(sleeper).suspend();

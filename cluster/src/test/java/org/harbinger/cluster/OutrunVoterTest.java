@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.harbinger.knownbugs.KnownBug;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -35,9 +34,6 @@ class OutrunVoterTest {
     }
 
     @Test
-    @KnownBug(
-            value = "the three that stay must all know of the change: journal/bugs/outrun-voter.md",
-            failsWith = "lagging=.b., .*Incomplete.> to be completed")
     void theDrainEndsIfTheSlowVoterCannotTakeTheWritesAtAll() {
         assertDrainsBesideWritesOf(150_000);
     }

@@ -17,6 +17,10 @@ public interface Host {
         return Optional.empty();
     }
 
+    default CpuTimes cpuTimes() {
+        return CpuTimes.NONE;
+    }
+
     /** The event loops that own the process's state: at least one, and always the same. */
     List<Loop> loops();
 

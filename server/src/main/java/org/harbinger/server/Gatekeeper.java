@@ -125,6 +125,11 @@ final class Gatekeeper implements HttpFront.Guard {
         return encoded.text;
     }
 
+    @Override
+    public boolean isSlow() {
+        return node.isStarved();
+    }
+
     /** Any other scheme is the login of a proxy, which passes it on. */
     private static @Nullable String bearer(HttpHeaders headers) {
         String authorization = headers.get(HttpHeaderNames.AUTHORIZATION);

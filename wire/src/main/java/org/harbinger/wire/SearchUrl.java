@@ -26,6 +26,9 @@ public final class SearchUrl {
     public static final String PATH = "/v1/search";
     /** In a reply from a server that does not hold the centre's sensors: the URLs of those that do. */
     public static final String HOLDERS_HEADER = "harbinger-holders";
+
+    /** On every reply of a server that is so short of CPU that callers should prefer another. */
+    public static final String SLOW_HEADER = "harbinger-slow";
     /** In every answer: the kind's {@code max_age_s}, past which a client must not fall back on a row's forecast. */
     public static final String MAX_AGE_HEADER = "harbinger-max-age";
 

@@ -377,6 +377,11 @@ public abstract class Call<T, L extends Link> {
             }
         }
 
+        /** The server asks that later requests go elsewhere. This one's outcome is still to be told. */
+        public void discouraged() {
+            link.shun(caller.nowNanos());
+        }
+
         /** The server is there, but has given nothing of use. */
         public void lacked(String problem) {
             if (leave()) {

@@ -13,13 +13,16 @@ import org.harbinger.cluster.wire.Envelope;
 import org.harbinger.cluster.wire.Rejected;
 import org.harbinger.cluster.wire.SnapshotInfo;
 
-/** The follower's side of replication: takes entries and snapshots, and replies once they are durable. */
+/** The follower's side of replication: takes entries and snapshots, and replies once they are durable. On a slow disk it also says at once what it has queued. */
 final class Following {
     /** A leader that has been silent for this many ticks is not worth waiting for. */
     private static final int SILENT_TICKS = 3;
 
     /** MicroRaft visits each index that a snapshot skips, so past this the replica starts again from the snapshot. */
     private static final long MOST_SKIPPED_ENTRIES = 1 << 20;
+
+    /** From a slower disk, what is queued is worth a frame of its own. See journal/slow-servers.md. */
+    private static final long QUICK_SYNC_NANOS = 2_000_000;
 
     private final Replica replica;
     private long heardTick = -SILENT_TICKS;
@@ -99,6 +102,9 @@ final class Following {
             replica.store.whenDurable(() -> replica.sendUnhurried(leader, answer));
         } else {
             reply(leader, answer);
+            if (flow != 0 && !replica.store.isDurable() && replica.server.log().syncNanos() > QUICK_SYNC_NANOS) {
+                sayAlive(leader);
+            }
         }
     }
 

@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The leader's side of each {@link ReadLease}: it commits no entry before every holder has logged it.
+ * The leader's side of each {@link ReadLease}: it commits no entry before every holder has logged it, on its disk or only in memory.
  *
  * <p>Nothing is stored, and a new leader is told nothing. Every lease of an earlier term was asked for before the
  * election, so it takes each member for a holder from then on, until the member has answered in the new term or such a
@@ -128,10 +128,10 @@ final class LeaseGrants {
         long index = storedIndex;
         for (Map.Entry<Seat, Holder> each : holders.entrySet()) {
             Holder holder = each.getValue();
-            long matchIndex = replica.followers.matchIndex(each.getKey());
-            notePace(holder, matchIndex, storedIndex, nowNanos);
-            if (nowNanos - holder.untilNanos < 0 && !(holder.inherited && matchIndex > 0)) {
-                index = Math.min(index, Math.max(matchIndex, holder.knownIndex));
+            long loggedIndex = replica.followers.loggedBy(each.getKey());
+            notePace(holder, loggedIndex, storedIndex, nowNanos);
+            if (nowNanos - holder.untilNanos < 0 && !(holder.inherited && loggedIndex > 0)) {
+                index = Math.min(index, Math.max(loggedIndex, holder.knownIndex));
             }
         }
         // Raft commits the entries of earlier terms only through one of its own.
@@ -141,10 +141,10 @@ final class LeaseGrants {
         return releasedIndex;
     }
 
-    private static void notePace(Holder holder, long matchIndex, long storedIndex, long nowNanos) {
+    private static void notePace(Holder holder, long loggedIndex, long storedIndex, long nowNanos) {
         holder.refuseIfSlow(nowNanos);
-        if (matchIndex >= holder.lackedIndex) {
-            holder.lackedIndex = matchIndex < storedIndex ? storedIndex : 0;
+        if (loggedIndex >= holder.lackedIndex) {
+            holder.lackedIndex = loggedIndex < storedIndex ? storedIndex : 0;
             holder.lackedSinceNanos = nowNanos;
         }
     }

@@ -47,6 +47,7 @@ final class ReadRounds {
 
     private long tick;
     private long nextBatchNanos;
+    private volatile boolean declinesLeases;
 
     ReadRounds(Host host, Rpc rpc, Map<Long, Replica> directory) {
         this.loop = host.networkLoop();
@@ -62,6 +63,16 @@ final class ReadRounds {
     /** How many ticks have run while questions were open. This falls behind the clock while the loop is stalled. */
     long tick() {
         return tick;
+    }
+
+    /** Thread-safe. */
+    boolean declinesLeases() {
+        return declinesLeases;
+    }
+
+    /** Thread-safe. */
+    void declineLeases(boolean declines) {
+        declinesLeases = declines;
     }
 
     /** Thread-safe. */

@@ -82,7 +82,7 @@ public final class SharedLog {
     private volatile long durableTicket;
     private final AtomicLong queuedBytes = new AtomicLong();
     private volatile boolean stalled;
-    private volatile long lastSyncNanos;
+    private final RecentSyncs recentSyncs = new RecentSyncs();
     private volatile @Nullable Attempt attempt;
 
     /** Goes on where {@code recovery} ended. {@code askForCheckpoint} gets a group's id, on any thread. */
@@ -146,7 +146,12 @@ public final class SharedLog {
 
     /** How long the last fsync took, or the present one has if that is longer. */
     public long syncNanos() {
-        return Math.max(lastSyncNanos, attemptNanos());
+        return Math.max(recentSyncs.lastNanos(), attemptNanos());
+    }
+
+    /** The median of the last few fsyncs. */
+    public long usualSyncNanos() {
+        return recentSyncs.medianNanos();
     }
 
     private long attemptNanos() {
@@ -273,7 +278,7 @@ public final class SharedLog {
     private void written(LogBlock block, SyncMark mark) {
         synchronized (writer) {
             stalled = false;
-            lastSyncNanos = attemptNanos();
+            recentSyncs.add(attemptNanos());
             attempt = null;
             marks.noteDurable(mark);
             long sizeBytes = blocks.durableBytes() + marks.durableBytes();

@@ -96,8 +96,9 @@ record Restores(
     CompletableFuture<Void> takeOver(long highestSeq, long highestVersion, ClusterGeneration old) {
         versions.require(ClusterVersion.RELEASE_0_5);
         long oldEpoch = StatedGeneration.epochOf(old);
-        RequestArrival arrival = deadline().arrival(); // The second step begins on another thread.
-        return distrustAll(highestSeq, Math.max(highestVersion, Recoveries.versionFloor(oldEpoch)), true)
+        RequestArrival arrival = deadline().arrival(); // Both steps must share one place in the order of writes.
+        return arrival.during(() ->
+                        distrustAll(highestSeq, Math.max(highestVersion, Recoveries.versionFloor(oldEpoch)), true))
                 .thenCompose(_ -> arrival.during(() ->
                         metadata.serve(deadline -> edit(deadline, cluster -> StatedGeneration.takeOver(cluster, old)))))
                 .thenCompose(announcer::announce);

@@ -220,6 +220,16 @@ public final class Topology {
         return server == null || server.down();
     }
 
+    /** Whether a server gets so little CPU that it should have no leases, leads or searches. */
+    public boolean isStarved(String name) {
+        return cluster.getStarvedServersList().contains(name);
+    }
+
+    /** Whether a server should lead nothing, for its CPU or its disk. */
+    public boolean isSlow(String name) {
+        return isStarved(name) || cluster.getSlowDiskServersList().contains(name);
+    }
+
     public Server requireServer(String name) {
         Server server = servers.get(name);
         if (server == null) {

@@ -25,6 +25,7 @@ final class Heartbeats {
 
     private final Clock clock;
     private final long startNanos;
+    private final Stragglers stragglers;
     private final Map<String, Heard> heard = new TreeMap<>();
 
     /** When each server was first found in the metadata. One that has just joined has had no time to be heard. */
@@ -34,6 +35,7 @@ final class Heartbeats {
 
     Heartbeats(Clock clock) {
         this.clock = clock;
+        this.stragglers = new Stragglers(clock);
         this.startNanos = clock.monotonicNanos();
     }
 
@@ -65,8 +67,15 @@ final class Heartbeats {
         return new PlacementDraft(topology, loads, takers::contains, fresh);
     }
 
-    /** The entry that lists the servers whose heap is full, if that has changed. */
-    List<Entry> fullServers(Topology topology) {
+    /** Whether a server has just turned out to be starved, which should not wait for the next round. */
+    boolean showsNewStraggler(Heartbeat server, Topology topology) {
+        return server.getStarvedShare() > 0
+                && !topology.isStarved(server.getServer())
+                && Stragglers.isStarved(server, fresh());
+    }
+
+    /** The entry that lists the servers that are slow or whose heap is full, if that has changed. */
+    List<Entry> troubledServers(Topology topology) {
         ClusterEntry.Builder cluster = topology.cluster().toBuilder()
                 .clearFullServers()
                 .addAllFullServers(running(topology, HeapBudget::isFull))
@@ -74,6 +83,7 @@ final class Heartbeats {
                 .addAllOverfullServers(running(topology, HeapBudget::isOverfull))
                 .clearCrowdedServers()
                 .addAllCrowdedServers(running(topology, Heartbeat::getCrowded));
+        stragglers.list(cluster, fresh());
         return cluster.build().equals(topology.cluster()) ? List.of() : List.of(Entries.of(cluster));
     }
 

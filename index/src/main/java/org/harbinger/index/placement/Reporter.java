@@ -19,8 +19,11 @@ import org.harbinger.index.shard.FieldFaults;
 import org.harbinger.index.shard.ShardMachine;
 import org.harbinger.index.shard.wire.ShardInfo;
 import org.harbinger.runtime.Clock;
+import org.harbinger.runtime.CpuTimes;
 import org.harbinger.runtime.Host;
 import org.harbinger.runtime.Loop;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Describes this server's replicas: to the metadata leader every second, and to any server that asks. While one of its
@@ -28,6 +31,7 @@ import org.harbinger.runtime.Loop;
  * reports as soon as its heap is full.
  */
 public final class Reporter {
+    private static final Logger LOG = LoggerFactory.getLogger(Reporter.class);
     private static final long PERIOD_NANOS = 1_000_000_000;
     private static final long URGENT_PERIOD_NANOS = 100_000_000;
     private static final long HEAP_WATCH_NANOS = 100_000_000;
@@ -36,10 +40,12 @@ public final class Reporter {
     static final double LOAD_MEMORY_SECONDS = 120;
 
     private static final double RECENT_SECONDS = 4;
+    private static final double STARVATION_SECONDS = 2;
 
     /** An average takes at least this part of its memory to have been watched, so that its first moments count for little. */
     private static final double LEAST_WATCHED = 0.25;
 
+    private final Host host;
     private final Clock clock;
     private final Loop loop;
     private final Rpc rpc;
@@ -53,6 +59,10 @@ public final class Reporter {
     private final int cores;
     /** By group; owned by the loop. */
     private Map<Long, Rates> rates = new HashMap<>();
+
+    private Rate usedNanos;
+    private Rate starvedNanos;
+    private volatile boolean sparedAsStarved;
 
     /** An exponential average of how fast a count grows: its recent growth, over the recent time that was watched. */
     private record Rate(double memorySeconds, long count, long atNanos, double growth, double seconds) {
@@ -99,6 +109,7 @@ public final class Reporter {
             MetadataWatch watch,
             BooleanSupplier takesSearches) {
         this.takesSearches = takesSearches;
+        this.host = host;
         this.clock = host.clock();
         this.heapBytes = host.heapBytes();
         this.cores = host.queryLoops().size();
@@ -109,6 +120,9 @@ public final class Reporter {
         this.metadata = metadata;
         this.watch = watch;
         this.startedNanos = clock.monotonicNanos();
+        CpuTimes cpu = host.cpuTimes();
+        this.usedNanos = new Rate(RECENT_SECONDS, cpu.usedNanos(), startedNanos, 0, 0);
+        this.starvedNanos = new Rate(STARVATION_SECONDS, cpu.starvedNanos(), startedNanos, 0, 0);
     }
 
     /** Call it once the stored replicas are loaded: a report without them would say that they are lost. */
@@ -119,12 +133,33 @@ public final class Reporter {
 
     /** Starts the heartbeats. */
     public void start() {
+        metadata.listen(_ -> heedStarvation());
         loop.execute(this::beat);
+    }
+
+    /** Whether the cluster does without this server for its lack of CPU. Thread-safe. */
+    public boolean isSparedAsStarved() {
+        return sparedAsStarved;
+    }
+
+    /** A process that has just started may know only what was said of the last one. */
+    private void heedStarvation() {
+        boolean wasSpared = sparedAsStarved;
+        sparedAsStarved =
+                metadata.topology().isStarved(rpc.self()) && clock.monotonicNanos() - startedNanos >= WARM_UP_NANOS;
+        if (sparedAsStarved != wasSpared) {
+            LOG.warn(
+                    sparedAsStarved
+                            ? "This server gets far less CPU than it needs, so it leaves its leads and searches to the others"
+                            : "This server takes leads and searches again");
+            replicas.declineLeases(sparedAsStarved);
+            LeadershipTransfer.ifUnfit(rpc.self(), metadata.topology(), replicas);
+        }
     }
 
     private void beat() {
         Heartbeat heartbeat = report();
-        LeadershipTransfer.ifDown(rpc.self(), metadata.topology(), replicas);
+        LeadershipTransfer.ifUnfit(rpc.self(), metadata.topology(), replicas);
         String leader = watch.leader();
         if (leader != null) {
             line.send(leader, heartbeat);
@@ -163,7 +198,13 @@ public final class Reporter {
                 .setDiskFull(replicas.isDiskFull());
         Map<Long, Rates> newRates = new HashMap<>();
         long nowNanos = clock.monotonicNanos();
+        CpuTimes cpu = host.cpuTimes();
+        usedNanos = usedNanos.at(cpu.usedNanos(), nowNanos);
+        starvedNanos = starvedNanos.at(cpu.starvedNanos(), nowNanos);
         heartbeat
+                .setUsedCores((float) (usedNanos.perSecond() / 1e9))
+                .setStarvedShare((float) (starvedNanos.perSecond() / 1e9))
+                .setSyncMs((float) (replicas.usualSyncNanos() / 1e6))
                 .setWarmingUp(nowNanos - startedNanos < WARM_UP_NANOS)
                 .setDeclinesSearches(!takesSearches.getAsBoolean())
                 .setUptimeS((int) ((nowNanos - startedNanos) / 1_000_000_000))

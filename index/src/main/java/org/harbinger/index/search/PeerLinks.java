@@ -7,12 +7,14 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.harbinger.api.Query;
 import org.harbinger.api.failover.Caller;
 import org.harbinger.api.failover.Latency;
 import org.harbinger.api.failover.Link;
 import org.harbinger.cluster.Rpc;
 import org.harbinger.index.calls.Service;
+import org.harbinger.index.metadata.Topology;
 import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.Loop;
 
@@ -23,15 +25,21 @@ final class PeerLinks {
 
     private final Rpc rpc;
     private final Clock clock;
+    private final Supplier<Topology> topology;
     private final Map<Loop, View> views = new ConcurrentHashMap<>();
 
-    PeerLinks(Rpc rpc, Clock clock) {
+    PeerLinks(Rpc rpc, Clock clock, Supplier<Topology> topology) {
+        this.topology = topology;
         this.rpc = rpc;
         this.clock = clock;
     }
 
     Rpc rpc() {
         return rpc;
+    }
+
+    boolean isStarved(PeerLink link) {
+        return topology.get().isStarved(link.server);
     }
 
     View seenFrom(Loop loop) {

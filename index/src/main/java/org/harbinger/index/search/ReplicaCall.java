@@ -61,6 +61,7 @@ abstract class ReplicaCall<T> extends Call<T, PeerLinks.PeerLink> {
             Collections.shuffle(links, view.caller().random());
             links.sort(Comparator.comparingInt(Link::underWay));
         }
+        links.sort(Comparator.comparing(peers::isStarved));
     }
 
     /** Makes a server that has just been heard from the first to be asked, whatever is held against it. */

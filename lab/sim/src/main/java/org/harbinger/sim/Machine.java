@@ -19,6 +19,7 @@ public final class Machine {
     private final SplittableRandom random;
     private final SimClock clock;
     private final SimDisk disk;
+    private final CpuQuota quota;
 
     private @Nullable SimHost process;
     private boolean powered = true;
@@ -36,6 +37,7 @@ public final class Machine {
         this.loops = loops;
         this.random = random;
         this.clock = new SimClock(simulation);
+        this.quota = new CpuQuota(simulation);
         this.disk = new SimDisk(random.split());
     }
 
@@ -103,6 +105,15 @@ public final class Machine {
     /** Delays each task by up to {@code maxLag}, as a busy CPU would, so that loops overtake one another. */
     public void lag(Duration maxLag) {
         maxLagNanos = maxLag.toNanos();
+    }
+
+    /** Stops the process for this long in every 100 ms, as a CPU quota would. Zero ends that. */
+    public void throttle(Duration stop) {
+        quota.set(stop);
+    }
+
+    CpuQuota quota() {
+        return quota;
     }
 
     /** Holds up the process's last loop, as one long task would, while the others run. */

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 import org.harbinger.runtime.Clock;
+import org.harbinger.runtime.CpuTimes;
 import org.harbinger.runtime.Disk;
 import org.harbinger.runtime.Endpoint;
 import org.harbinger.runtime.Host;
@@ -75,6 +76,12 @@ final class SimHost implements Host, Clock, Network {
     @Override
     public Optional<Uptime> uptime() {
         return Optional.of(machine.uptime());
+    }
+
+    /** Tasks take no time here, and only a quota starves them. */
+    @Override
+    public CpuTimes cpuTimes() {
+        return new CpuTimes(0, machine.quota().starvedNanos());
     }
 
     @Override
@@ -149,7 +156,9 @@ final class SimHost implements Host, Clock, Network {
         }
         long earlyNanos = Math.max(
                 event.dueAwakeNanos - machine.clock().awakeNanos(),
-                event.loop.stalledUntilNanos - simulation.nowNanos());
+                Math.max(
+                        event.loop.stalledUntilNanos - simulation.nowNanos(),
+                        machine.quota().waitNanos()));
         if (state == State.RUNNING && earlyNanos > 0) { // A suspend has put the timer off, or the loop is stalled.
             simulation.enqueue(simulation.nowNanos() + earlyNanos, event);
             return false;

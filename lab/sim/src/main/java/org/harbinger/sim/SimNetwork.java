@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
+import java.util.function.ToLongBiFunction;
 import org.harbinger.runtime.Receiver;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,7 @@ public final class SimNetwork {
 
     private NetworkConditions usualConditions = NetworkConditions.CALM;
     private BiConsumer<Machine, Machine> tap = (_, _) -> {};
+    private ToLongBiFunction<Machine, Machine> distanceNanos = (_, _) -> 0;
     private int nextFreePort = 40_000;
     private long fingerprint;
     private double packetLoss;
@@ -68,6 +70,11 @@ public final class SimNetwork {
     /** Sets the conditions for the frames that {@code from} sends; null returns it to the usual ones. */
     public void setConditions(Machine from, @Nullable NetworkConditions conditions) {
         uplink(from).conditions = conditions;
+    }
+
+    /** Adds to the delay of each frame, by its sender and its recipient. No fault or healing changes that. */
+    public void setDistances(ToLongBiFunction<Machine, Machine> oneWayNanos) {
+        distanceNanos = oneWayNanos;
     }
 
     /** Silently loses the frames in one direction. */
@@ -150,7 +157,9 @@ public final class SimNetwork {
         if (!carries(link.sender(), link.recipient()) || happens(conditions.loss()) || overflows(link)) {
             return;
         }
-        long arrivalNanos = drawArrivalNanos(link.sender()) + sendingNanos(link, frame.length);
+        long arrivalNanos = drawArrivalNanos(link.sender())
+                + sendingNanos(link, frame.length)
+                + distanceNanos.applyAsLong(link.sender(), link.recipient());
         while (happens(packetLoss)) {
             arrivalNanos += RETRANSMIT_NANOS;
         }

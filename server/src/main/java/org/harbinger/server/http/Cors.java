@@ -11,8 +11,8 @@ import org.harbinger.wire.SearchUrl;
 /** Lets pages from any origin call what apps may call. That is safe because no route trusts a cookie. */
 final class Cors {
     private static final AsciiString ANY = AsciiString.cached("*");
-    private static final AsciiString EXPOSED = AsciiString.cached(
-            HttpHeaderNames.RETRY_AFTER + "," + SearchUrl.MAX_AGE_HEADER + "," + ClusterGeneration.HEADER);
+    private static final AsciiString EXPOSED = AsciiString.cached(HttpHeaderNames.RETRY_AFTER + ","
+            + SearchUrl.MAX_AGE_HEADER + "," + ClusterGeneration.HEADER + "," + SearchUrl.SLOW_HEADER);
 
     private Cors() {}
 

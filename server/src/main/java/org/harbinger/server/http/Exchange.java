@@ -11,6 +11,7 @@ import org.harbinger.api.ClusterGeneration;
 import org.harbinger.api.Refusal;
 import org.harbinger.runtime.FairQueue;
 import org.harbinger.wire.Parameters;
+import org.harbinger.wire.SearchUrl;
 import org.harbinger.wire.Url;
 import org.jspecify.annotations.Nullable;
 
@@ -261,6 +262,9 @@ abstract class Exchange {
             Reply reply = fromEventSource ? EventSources.retriable(held) : held;
             if (generation != null) {
                 reply.with(GENERATION, generation);
+            }
+            if (front.guard().isSlow()) {
+                reply.with(SearchUrl.SLOW_HEADER, "true");
             }
             if (route != null && route.access() == Route.Access.APP) {
                 Cors.allowAnyOrigin(reply);

@@ -90,6 +90,11 @@ public final class HttpFront implements AutoCloseable {
         default @Nullable AsciiString generation() {
             return null;
         }
+
+        /** Whether replies should ask their callers to prefer another server. */
+        default boolean isSlow() {
+            return false;
+        }
     }
 
     /** Told of each reply once it is sent. Called on every loop. */

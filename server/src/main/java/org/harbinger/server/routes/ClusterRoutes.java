@@ -91,6 +91,10 @@ public final class ClusterRoutes {
         if (node.isMetadataStuck()) {
             throw new Refusal(Refusal.Code.UNAVAILABLE, "this server is too held up to check keys and tokens");
         }
+        if (node.isStarved()) {
+            throw new Refusal(
+                    Refusal.Code.UNAVAILABLE, "this server is short of CPU, and the others have room for its work");
+        }
         if (node.isRejoining()) {
             throw new Refusal(
                     Refusal.Code.UNAVAILABLE, "this server has started, and has yet to get all its copies back");

@@ -85,10 +85,20 @@ enum FaultKind {
 
     ZONE_LOSES_POWER,
     /** A zone's servers reach each other, and no other machine. */
-    ZONE_CUT_OFF;
+    ZONE_CUT_OFF,
+
+    // Only uneven seeds draw those that follow.
+
+    /** A server is stopped for a part of every 100 ms. */
+    CPU_QUOTA,
+    /** A server's fsyncs take up to some tens of milliseconds, as those of a network disk do. */
+    REMOTE_DISK;
 
     /** The lowest seed that draws it. Lower ones keep the plans under which some of them once failed. */
     long firstSeed() {
+        if (compareTo(CPU_QUOTA) >= 0) {
+            return Plan.FIRST_UNEVEN_SEED;
+        }
         if (compareTo(ZONE_LOSES_POWER) >= 0) {
             return Plan.FIRST_ZONED_SEED;
         }

@@ -15,6 +15,7 @@ import org.harbinger.api.Refusal;
 import org.harbinger.api.SpareRows;
 import org.harbinger.client.transport.Line;
 import org.harbinger.client.transport.Transport;
+import org.harbinger.index.IndexNode;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.metadata.ApiKey;
 import org.harbinger.index.time.ServerClock;
@@ -121,13 +122,13 @@ final class SimTransport implements Transport {
         if (!url.path().equals(SearchUrl.PATH)) {
             return CompletableFuture.completedFuture(ALIVE);
         }
-        ServerClock clock = life.node().clock();
-        long arrivedNanos = clock.monotonicNanos();
+        long arrivedNanos = life.node().clock().monotonicNanos();
         Query query = queryOf(message);
         ClusterGeneration generation = life.node().topology().statedGeneration();
         return Futures.attempt(() -> life.node().search(query, appOf(message), on))
-                .handle((answer, failure) ->
-                        failure == null ? encode(query, answer, arrivedNanos, clock, generation) : refuse(failure));
+                .handle((answer, failure) -> failure == null
+                        ? encode(query, answer, arrivedNanos, life.node(), generation)
+                        : refuse(failure));
     }
 
     private static Query queryOf(Line.Message message) {
@@ -145,7 +146,8 @@ final class SimTransport implements Transport {
     }
 
     private Line.Response encode(
-            Query query, Answer found, long arrivedNanos, ServerClock clock, ClusterGeneration generation) {
+            Query query, Answer found, long arrivedNanos, IndexNode node, ClusterGeneration generation) {
+        ServerClock clock = node.clock();
         Answer answer = withRows ? found : AsSent.emptied(found);
         AnswerEncoder encoder = new AnswerEncoder(Format.BINARY, query, answer, arrivedNanos);
         encoder.nextPiece(scratch, Integer.MAX_VALUE);
@@ -156,8 +158,13 @@ final class SimTransport implements Transport {
                 Integer.toString(found.kindMaxAgeSeconds()),
                 ClusterGeneration.HEADER,
                 generation.toString());
+        boolean slow = node.isStarved();
         return new Line.Response(
-                200, headers::get, Arrays.copyOf(scratch.array(), scratch.size()), scratch.size(), scratch.size());
+                200,
+                name -> slow && name.equals(SearchUrl.SLOW_HEADER) ? "true" : headers.get(name),
+                Arrays.copyOf(scratch.array(), scratch.size()),
+                scratch.size(),
+                scratch.size());
     }
 
     private static Line.Response refuse(Throwable failure) {

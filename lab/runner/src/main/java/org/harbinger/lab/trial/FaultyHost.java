@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 import org.harbinger.runtime.Clock;
+import org.harbinger.runtime.CpuTimes;
 import org.harbinger.runtime.Disk;
 import org.harbinger.runtime.Endpoint;
 import org.harbinger.runtime.Host;
@@ -79,6 +80,11 @@ public final class FaultyHost implements Host, Clock, Network {
     @Override
     public Optional<Uptime> uptime() {
         return real.uptime();
+    }
+
+    @Override
+    public CpuTimes cpuTimes() {
+        return real.cpuTimes();
     }
 
     @Override

@@ -1,0 +1,104 @@
+package org.harbinger.index.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.harbinger.api.ClusterVersion;
+import org.harbinger.index.metadata.wire.ClusterEntry;
+import org.harbinger.index.placement.wire.Heartbeat;
+import org.harbinger.sim.Simulation;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** Five servers of four cores, each of which uses one. */
+@Tag("fast")
+class StragglersTest {
+    private final Simulation sim = new Simulation(1);
+    private final ClusterEntry.Builder cluster = ClusterEntry.newBuilder();
+    private final List<Heartbeat.Builder> servers = IntStream.range(0, 5)
+            .mapToObj(n -> Heartbeat.newBuilder()
+                    .setServer("s" + n)
+                    .setVersion(ClusterVersion.RELEASE_0_5.number())
+                    .setCores(4)
+                    .setUsedCores(1))
+            .toList();
+    private Stragglers stragglers = new Stragglers(sim.observer().clock());
+
+    @Test
+    void aServerThatIsStarvedOnlyWhileItHasWorkIsTriedEverMoreSeldom() {
+        List<Integer> trialSeconds = new ArrayList<>();
+        for (int second = 0; second < 7_200; second++) {
+            boolean hasWork = cluster.getStarvedServersCount() == 0;
+            servers.getFirst().setStarvedShare(hasWork ? 0.5f : 0);
+            if (hasWork) {
+                trialSeconds.add(second);
+            }
+            afterASecond();
+        }
+        assertThat(trialSeconds).containsExactly(0, 61, 302, 1_263, 3_064, 4_865, 6_666);
+    }
+
+    @Test
+    void aStarvedServerKeepsItsWorkUnlessTheOthersHaveRoomForIt() {
+        servers.getFirst().setStarvedShare(0.5f).setUsedCores(2);
+        useOnOthers(3);
+        assertThat(afterASecond()).isEmpty();
+
+        useOnOthers(2.5f);
+        assertThat(afterASecond()).containsExactly("s0");
+        useOnOthers(3);
+        assertThat(afterASecond()).containsExactly("s0");
+        useOnOthers(3.5f);
+        assertThat(afterASecond()).isEmpty();
+    }
+
+    @Test
+    void aServerThatIsHeldUpByItsOwnWorkIsNotListed() {
+        servers.getFirst().setStarvedShare(0.5f).setUsedCores(3.8f);
+
+        assertThat(afterASecond()).isEmpty();
+    }
+
+    @Test
+    void theFirstToBeStarvedIsTakenBackWhenTheOthersFollow() {
+        servers.getFirst().setStarvedShare(0.5f);
+        assertThat(afterASecond()).containsExactly("s0");
+
+        servers.forEach(server -> server.setStarvedShare(0.5f));
+        assertThat(afterASecond()).isEmpty();
+    }
+
+    @Test
+    void aSecondStarvedServerWaitsForTheFirst() {
+        servers.get(3).setStarvedShare(0.5f);
+        afterASecond();
+        servers.get(1).setStarvedShare(0.9f);
+
+        assertThat(afterASecond()).containsExactly("s3");
+    }
+
+    @Test
+    void aNewLeaderKeepsTheListAndARestartClearsIt() {
+        servers.getFirst().setStarvedShare(0.5f);
+        afterASecond();
+        servers.getFirst().setStarvedShare(0);
+
+        stragglers = new Stragglers(sim.observer().clock());
+        assertThat(afterASecond()).containsExactly("s0");
+        servers.getFirst().setWarmingUp(true);
+        assertThat(afterASecond()).isEmpty();
+    }
+
+    private void useOnOthers(float cores) {
+        servers.subList(1, 5).forEach(server -> server.setUsedCores(cores));
+    }
+
+    private List<String> afterASecond() {
+        sim.runFor(Duration.ofSeconds(1));
+        stragglers.list(cluster, servers.stream().map(Heartbeat.Builder::build).toList());
+        return cluster.getStarvedServersList();
+    }
+}
