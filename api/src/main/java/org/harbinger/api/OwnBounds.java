@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 public record OwnBounds(@Nullable End lower, @Nullable End upper) {
     public static final OwnBounds NONE = new OwnBounds(null, null);
 
-    private static final Pattern DECIMAL = Pattern.compile("[-+]?(\\d+\\.?\\d*|\\.\\d+)([eE][-+]?\\d+)?");
+    
 
     /** The attribute that holds one end, and whether a value that equals it matches. */
     public record End(String key, boolean included) {
@@ -21,13 +21,7 @@ public record OwnBounds(@Nullable End lower, @Nullable End upper) {
             Refusal.require(Attributes.allows(key, ""), "range", "has an end that names no possible attribute");
         }
 
-        /** NaN unless the attribute is a plain decimal. "1,5" and "2 m" are not, since a guess could set an alarm at the wrong level. */
-        double in(Attributes held) {
-            byte[] utf8 = held.valueUtf8(key.getBytes(StandardCharsets.UTF_8));
-            String text = utf8 == null ? "" : new String(utf8, StandardCharsets.UTF_8).strip();
-            double number = DECIMAL.matcher(text).matches() ? Double.parseDouble(text) : Double.NaN;
-            return Double.isFinite(number) ? number : Double.NaN;
-        }
+        double in(Attributes held) { return held.number(key); }
     }
 
     public static OwnBounds atLeast(String key) {

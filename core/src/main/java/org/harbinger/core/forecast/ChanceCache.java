@@ -4,7 +4,7 @@ import java.util.function.BooleanSupplier;
 import org.harbinger.api.ValueEstimate;
 import org.harbinger.core.search.ForecastTime;
 
-/** A shard's two {@link LineTable}s for one {@link Horizon}. Any thread. */
+/** A shard's two {@link LineTable}s, and its {@link OwnEdgeLines}, for one {@link Horizon}. Any thread. */
 final class ChanceCache {
     final Horizon horizon;
 
@@ -12,6 +12,7 @@ final class ChanceCache {
     private final BooleanSupplier sketchesHaveRoom;
     private volatile EdgeColumns columns;
     private volatile SketchTable sketches;
+private volatile OwnEdgeLines ownEdges;
 
     ChanceCache(Horizon horizon, BooleanSupplier columnsHaveRoom, BooleanSupplier sketchesHaveRoom) {
         this.horizon = horizon;
@@ -19,9 +20,12 @@ final class ChanceCache {
         this.sketchesHaveRoom = sketchesHaveRoom;
         columns = newColumns();
         sketches = new SketchTable(horizon, sketchesHaveRoom);
-    }
+ownEdges = new OwnEdgeLines(horizon, columnsHaveRoom);
+}
 
-    private EdgeColumns newColumns() {
+OwnEdgeLines ownEdges() { return ownEdges; }
+
+private EdgeColumns newColumns() {
         return new EdgeColumns(horizon, columnsHaveRoom);
     }
 
@@ -43,6 +47,7 @@ final class ChanceCache {
     void forget(int slot) {
         columns.forget(slot);
         sketches.forget(slot);
+ownEdges.forget(slot);
     }
 
     /** Gives up a table that is larger than the queries since the last call needed. Writer thread only. */
@@ -50,18 +55,19 @@ final class ChanceCache {
         if (columns.hasIdleColumns()) {
             columns = newColumns();
         }
-        if (sketches.isIdle()) {
+        if (ownEdges.isIdle()) { ownEdges = new OwnEdgeLines(horizon, columnsHaveRoom); }
+if (sketches.isIdle()) {
             sketches = new SketchTable(horizon, sketchesHaveRoom);
         }
     }
 
     /** Writer thread only. */
-    void clear() {
+    void clear() { ownEdges = new OwnEdgeLines(horizon, columnsHaveRoom);
         columns = newColumns();
         sketches = new SketchTable(horizon, sketchesHaveRoom);
     }
 
     long heapBytes() {
-        return columns.heapBytes() + sketches.heapBytes();
+        return columns.heapBytes() + sketches.heapBytes() + ownEdges.heapBytes();
     }
 }

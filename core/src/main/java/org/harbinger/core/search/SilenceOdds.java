@@ -1,5 +1,6 @@
 package org.harbinger.core.search;
 
+import java.util.function.IntFunction;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -201,13 +202,23 @@ public final class SilenceOdds implements ShardSearch.Odds {
     @Override
     public void probabilities(int[] slots, int from, int to, Range range, ForecastTime time, float[] out) {
         models.probabilities(slots, from, to, range, time, out);
-        if (table.mayHave(SensorTable.LISTENED)) {
+weighSilence(slots, from, to, _ -> range, time, out);
+}
+
+@Override
+public void ownProbabilities(int[] slots, int from, int to, @Nullable Range[] ranges, ForecastTime time, float[] out) {
+models.ownProbabilities(slots, from, to, ranges, time, out);
+weighSilence(slots, from, to, i -> ranges[i - from], time, out);
+}
+
+private void weighSilence(int[] slots, int from, int to, IntFunction<@Nullable Range> ranges, ForecastTime time, float[] out) {
+if (table.mayHave(SensorTable.LISTENED)) {
             @Nullable Source[] known = sources;
             for (int i = from; i < to; i++) {
                 int slot = slots[i];
                 Source source = table.has(slot, SensorTable.LISTENED) ? sourceOf(slot, known) : null;
-                if (source != null && silence(slot, source, time.nowMillis()) == Silence.COUNTS) {
-                    out[i] = givenSilence(slot, source, range, time, out[i]);
+                Range range = ranges.apply(i);
+if (source != null && range != null && silence(slot, source, time.nowMillis()) == Silence.COUNTS) { out[i] = givenSilence(slot, source, range, time, out[i]);
                 }
             }
         }

@@ -28,9 +28,23 @@ class CachedChanceErrorTest {
         return IntStream.concat(IntStream.range(0, 24), IntStream.of(94, 574));
     }
 
-    @ParameterizedTest
-    @MethodSource("seeds")
-    void aLookUpIsNearTheFullForecast(int seed) {
+    private interface LookUp {
+void probability(Forecaster forecaster, int[] slot, Range range, ForecastTime time, float[] out);
+}
+
+@ParameterizedTest
+@MethodSource("seeds")
+void aLookUpIsNearTheFullForecast(int seed) {
+check(seed, (forecaster, slot, range, time, out) -> forecaster.probabilities(slot, 0, 1, range, time, out));
+}
+
+@ParameterizedTest
+@MethodSource("seeds")
+void aLookUpOfASensorsOwnRangeIsNearItToo(int seed) {
+check(seed, (forecaster, slot, range, time, out) -> forecaster.ownProbabilities(slot, 0, 1, new Range[] {range}, time, out));
+}
+
+private static void check(int seed, LookUp lookUp) {
         SplittableRandom random = new SplittableRandom(seed);
         boolean later = seed % 2 == 1;
         boolean slider = seed / 2 % 2 == 1;
@@ -62,7 +76,7 @@ class CachedChanceErrorTest {
                 float[] cached = new float[1];
                 ForecastTime time = new ForecastTime(town.now, town.now + leadMillis);
                 for (int again = 0; again < 4; again++) {
-                    town.forecaster.probabilities(new int[] {slot}, 0, 1, Range.atLeast(edge), time, cached);
+                    lookUp.probability(town.forecaster, new int[] {slot}, Range.atLeast(edge), time, cached);
                 }
                 if (!(Math.abs(cached[0] - inFull) <= MOST_ERROR)) {
                     fail(
