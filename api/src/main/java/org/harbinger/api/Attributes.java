@@ -150,28 +150,28 @@ public final class Attributes extends AbstractMap<String, String> {
     }
 
     /** One key's value as a {@link PlainDecimal}, or NaN. */
-double number(String key) {
-for (int at = 0; at < packed.length; at = endOfEntry(packed, at)) {
-if (isTextAt(at, key)) {
-int value = endOfText(packed, at);
-return PlainDecimal.parse(packed, value + 1, endOfText(packed, value));
-}
-}
-return Double.NaN;
-}
+    double number(String key) {
+        for (int at = 0; at < packed.length; at = endOfEntry(packed, at)) {
+            if (isTextAt(at, key)) {
+                int value = endOfText(packed, at);
+                return PlainDecimal.parse(packed, value + 1, endOfText(packed, value));
+            }
+        }
+        return Double.NaN;
+    }
 
-/** It makes no object for a text in ASCII, since a count may ask this of every sensor. */
-private boolean isTextAt(int at, String text) {
-int bytes = Byte.toUnsignedInt(packed[at]);
-for (int i = 0; i < Math.min(bytes, text.length()); i++) {
-if (packed[at + 1 + i] != text.charAt(i)) {
-return packed[at + 1 + i] < 0 && textAt(at).equals(text);
-}
-}
-return bytes == text.length();
-}
+    /** It makes no object for a text in ASCII, since a count may ask this of every sensor. */
+    private boolean isTextAt(int at, String text) {
+        int bytes = Byte.toUnsignedInt(packed[at]);
+        for (int i = 0; i < Math.min(bytes, text.length()); i++) {
+            if (packed[at + 1 + i] != text.charAt(i)) {
+                return packed[at + 1 + i] < 0 && textAt(at).equals(text);
+            }
+        }
+        return bytes == text.length();
+    }
 
-private static int endOfEntry(byte[] packed, int at) {
+    private static int endOfEntry(byte[] packed, int at) {
         return endOfText(packed, endOfText(packed, at));
     }
 

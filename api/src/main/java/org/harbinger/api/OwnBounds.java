@@ -1,7 +1,5 @@
 package org.harbinger.api;
 
-import java.nio.charset.StandardCharsets;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -13,15 +11,15 @@ import org.jspecify.annotations.Nullable;
 public record OwnBounds(@Nullable End lower, @Nullable End upper) {
     public static final OwnBounds NONE = new OwnBounds(null, null);
 
-    
-
     /** The attribute that holds one end, and whether a value that equals it matches. */
     public record End(String key, boolean included) {
         public End {
             Refusal.require(Attributes.allows(key, ""), "range", "has an end that names no possible attribute");
         }
 
-        double in(Attributes held) { return held.number(key); }
+        double in(Attributes held) {
+            return held.number(key);
+        }
     }
 
     public static OwnBounds atLeast(String key) {

@@ -1,8 +1,7 @@
 package org.harbinger.core.forecast;
 
-import it.unimi.dsi.fastutil.doubles.DoubleList;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.doubles.DoubleList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.harbinger.api.Family;
@@ -53,8 +52,8 @@ final class CachedChances {
     void probabilities(int[] slots, int from, int to, Range range, ForecastTime time, float[] out) {
         Edges edges = Edges.of(kind, range);
         if (needNoForecast(edges)) {
-for (int i = from; i < to; i++) {
-out[i] = withoutForecast(slots[i], edges);
+            for (int i = from; i < to; i++) {
+                out[i] = withoutForecast(slots[i], edges);
             }
             return;
         }
@@ -74,39 +73,44 @@ out[i] = withoutForecast(slots[i], edges);
     }
 
     /** As {@link Forecaster#ownProbabilities}. */
-void ownProbabilities(int[] slots, int from, int to, @Nullable Range[] ranges, ForecastTime time, float[] out) {
-ChanceCache cache = cacheFor(Horizon.of(time));
-OwnEdgeLines table = cache.ownEdges();
-for (int i = from; i < to; i++) {
-Range range = ranges[i - from];
-if (range == null) { out[i] = Float.NaN; continue; }
-Edges edges = Edges.of(kind, range);
-out[i] = needNoForecast(edges) ? withoutForecast(slots[i], edges) : table.lookUp(slots[i], edges, time);
-if (Float.isNaN(out[i]) && !needNoForecast(edges) && sensors.evidenceMillis(slots[i]) != Track.NEVER) {
-out[i] = resolveOwn(slots[i], range, cache, time);
-}
-}
-}
+    void ownProbabilities(int[] slots, int from, int to, @Nullable Range[] ranges, ForecastTime time, float[] out) {
+        ChanceCache cache = cacheFor(Horizon.of(time));
+        OwnEdgeLines table = cache.ownEdges();
+        for (int i = from; i < to; i++) {
+            Range range = ranges[i - from];
+            if (range == null) {
+                out[i] = Float.NaN;
+                continue;
+            }
+            Edges edges = Edges.of(kind, range);
+            out[i] = needNoForecast(edges) ? withoutForecast(slots[i], edges) : table.lookUp(slots[i], edges, time);
+            if (Float.isNaN(out[i]) && !needNoForecast(edges) && sensors.evidenceMillis(slots[i]) != Track.NEVER) {
+                out[i] = resolveOwn(slots[i], range, cache, time);
+            }
+        }
+    }
 
-private float resolveOwn(int slot, Range range, ChanceCache cache, ForecastTime time) {
-Edges edges = Edges.of(kind, range);
-asked.note(edges);
-synchronized (rows.scratchOf(slot)) {
-FullForecast sensor = load(slot, cache.horizon, time);
-return sensor == null ? Float.NaN : cache.ownEdges().resolve(sensor, edges, time);
-}
-}
+    private float resolveOwn(int slot, Range range, ChanceCache cache, ForecastTime time) {
+        Edges edges = Edges.of(kind, range);
+        asked.note(edges);
+        synchronized (rows.scratchOf(slot)) {
+            FullForecast sensor = load(slot, cache.horizon, time);
+            return sensor == null ? Float.NaN : cache.ownEdges().resolve(sensor, edges, time);
+        }
+    }
 
-/** Whether every value of the kind lies between them, or none. */
-private static boolean needNoForecast(Edges edges) {
-return edges.low() >= edges.high() || !(edges.hasLow() || edges.hasHigh());
-}
+    /** Whether every value of the kind lies between them, or none. */
+    private static boolean needNoForecast(Edges edges) {
+        return edges.low() >= edges.high() || !(edges.hasLow() || edges.hasHigh());
+    }
 
-private float withoutForecast(int slot, Edges edges) {
-return sensors.evidenceMillis(slot) == Track.NEVER ? Float.NaN : Chances.doubted(edges.low() <= kind.min() && edges.high() > kind.max() ? 1 : 0);
-}
+    private float withoutForecast(int slot, Edges edges) {
+        return sensors.evidenceMillis(slot) == Track.NEVER
+                ? Float.NaN
+                : Chances.doubted(edges.low() <= kind.min() && edges.high() > kind.max() ? 1 : 0);
+    }
 
-private static int nextUnknown(float[] chances, int from, int to) {
+    private static int nextUnknown(float[] chances, int from, int to) {
         int i = from;
         while (i < to && !Float.isNaN(chances[i])) {
             i++;
@@ -175,19 +179,21 @@ private static int nextUnknown(float[] chances, int from, int to) {
     void test(ModelScratch scratch, int slot, double value, long timeMillis) {
         chances.testTrial(slot, value, timeMillis);
         DoubleList edges = new DoubleArrayList(0);
-for (double edge : asked.all()) {
-if (wasAsked(slot, edge)) {
-edges.add(edge);
-}
-}
-for (ChanceCache cache : caches) {
-for (double edge : cache.ownEdges().edgesOf(slot)) {
-if (!edges.contains(edge)) { edges.add(edge); }
-}
-}
-if (!edges.isEmpty()) {
-chances.test(scratch, slot, edges.toDoubleArray(), value, timeMillis);
-}
+        for (double edge : asked.all()) {
+            if (wasAsked(slot, edge)) {
+                edges.add(edge);
+            }
+        }
+        for (ChanceCache cache : caches) {
+            for (double edge : cache.ownEdges().edgesOf(slot)) {
+                if (!edges.contains(edge)) {
+                    edges.add(edge);
+                }
+            }
+        }
+        if (!edges.isEmpty()) {
+            chances.test(scratch, slot, edges.toDoubleArray(), value, timeMillis);
+        }
     }
 
     private boolean wasAsked(int slot, double edge) {

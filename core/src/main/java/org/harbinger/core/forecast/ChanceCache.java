@@ -12,7 +12,7 @@ final class ChanceCache {
     private final BooleanSupplier sketchesHaveRoom;
     private volatile EdgeColumns columns;
     private volatile SketchTable sketches;
-private volatile OwnEdgeLines ownEdges;
+    private volatile OwnEdgeLines ownEdges;
 
     ChanceCache(Horizon horizon, BooleanSupplier columnsHaveRoom, BooleanSupplier sketchesHaveRoom) {
         this.horizon = horizon;
@@ -20,12 +20,14 @@ private volatile OwnEdgeLines ownEdges;
         this.sketchesHaveRoom = sketchesHaveRoom;
         columns = newColumns();
         sketches = new SketchTable(horizon, sketchesHaveRoom);
-ownEdges = new OwnEdgeLines(horizon, columnsHaveRoom);
-}
+        ownEdges = new OwnEdgeLines(horizon, columnsHaveRoom);
+    }
 
-OwnEdgeLines ownEdges() { return ownEdges; }
+    OwnEdgeLines ownEdges() {
+        return ownEdges;
+    }
 
-private EdgeColumns newColumns() {
+    private EdgeColumns newColumns() {
         return new EdgeColumns(horizon, columnsHaveRoom);
     }
 
@@ -47,7 +49,7 @@ private EdgeColumns newColumns() {
     void forget(int slot) {
         columns.forget(slot);
         sketches.forget(slot);
-ownEdges.forget(slot);
+        ownEdges.forget(slot);
     }
 
     /** Gives up a table that is larger than the queries since the last call needed. Writer thread only. */
@@ -55,14 +57,17 @@ ownEdges.forget(slot);
         if (columns.hasIdleColumns()) {
             columns = newColumns();
         }
-        if (ownEdges.isIdle()) { ownEdges = new OwnEdgeLines(horizon, columnsHaveRoom); }
-if (sketches.isIdle()) {
+        if (ownEdges.isIdle()) {
+            ownEdges = new OwnEdgeLines(horizon, columnsHaveRoom);
+        }
+        if (sketches.isIdle()) {
             sketches = new SketchTable(horizon, sketchesHaveRoom);
         }
     }
 
     /** Writer thread only. */
-    void clear() { ownEdges = new OwnEdgeLines(horizon, columnsHaveRoom);
+    void clear() {
+        ownEdges = new OwnEdgeLines(horizon, columnsHaveRoom);
         columns = newColumns();
         sketches = new SketchTable(horizon, sketchesHaveRoom);
     }

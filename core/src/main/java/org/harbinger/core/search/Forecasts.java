@@ -1,16 +1,15 @@
 package org.harbinger.core.search;
 
-import org.jspecify.annotations.Nullable;
 import org.harbinger.api.Query;
 import org.harbinger.api.Range;
 import org.harbinger.core.table.SensorTable;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The stage of a search that gives each sensor of a scope its chance of a match, at the time that the scope asks about. Any thread.
  */
 record Forecasts(SensorTable table, ShardSearch.Odds odds) {
-private static final int OWN_RANGES_AT_ONCE = 256;
-
+    private static final int OWN_RANGES_AT_ONCE = 256;
 
     /** Forecasts some entries of a scope for a query. A sensor that lacks a bound of its own has no chance. */
     void make(Query query, Scope scope, int from, int to) {
@@ -19,13 +18,13 @@ private static final int OWN_RANGES_AT_ONCE = 256;
             return;
         }
         @Nullable Range[] ranges = new Range[Math.min(OWN_RANGES_AT_ONCE, to - from)];
-for (int start = from; start < to; start += ranges.length) {
-int end = Math.min(to, start + ranges.length);
-for (int i = start; i < end; i++) {
-ranges[i - start] = ShardSearch.rangeOf(query, table, scope.slots[i]);
-}
-odds.ownProbabilities(scope.slots, start, end, ranges, scope.time, scope.probabilities);
-}
+        for (int start = from; start < to; start += ranges.length) {
+            int end = Math.min(to, start + ranges.length);
+            for (int i = start; i < end; i++) {
+                ranges[i - start] = ShardSearch.rangeOf(query, table, scope.slots[i]);
+            }
+            odds.ownProbabilities(scope.slots, start, end, ranges, scope.time, scope.probabilities);
+        }
     }
 
     /** The same for one range. */

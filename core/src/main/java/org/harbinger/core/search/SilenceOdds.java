@@ -1,8 +1,8 @@
 package org.harbinger.core.search;
 
-import java.util.function.IntFunction;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.harbinger.api.Coverage;
 import org.harbinger.api.Range;
@@ -202,23 +202,26 @@ public final class SilenceOdds implements ShardSearch.Odds {
     @Override
     public void probabilities(int[] slots, int from, int to, Range range, ForecastTime time, float[] out) {
         models.probabilities(slots, from, to, range, time, out);
-weighSilence(slots, from, to, _ -> range, time, out);
-}
+        weighSilence(slots, from, to, _ -> range, time, out);
+    }
 
-@Override
-public void ownProbabilities(int[] slots, int from, int to, @Nullable Range[] ranges, ForecastTime time, float[] out) {
-models.ownProbabilities(slots, from, to, ranges, time, out);
-weighSilence(slots, from, to, i -> ranges[i - from], time, out);
-}
+    @Override
+    public void ownProbabilities(
+            int[] slots, int from, int to, @Nullable Range[] ranges, ForecastTime time, float[] out) {
+        models.ownProbabilities(slots, from, to, ranges, time, out);
+        weighSilence(slots, from, to, i -> ranges[i - from], time, out);
+    }
 
-private void weighSilence(int[] slots, int from, int to, IntFunction<@Nullable Range> ranges, ForecastTime time, float[] out) {
-if (table.mayHave(SensorTable.LISTENED)) {
+    private void weighSilence(
+            int[] slots, int from, int to, IntFunction<@Nullable Range> ranges, ForecastTime time, float[] out) {
+        if (table.mayHave(SensorTable.LISTENED)) {
             @Nullable Source[] known = sources;
             for (int i = from; i < to; i++) {
                 int slot = slots[i];
                 Source source = table.has(slot, SensorTable.LISTENED) ? sourceOf(slot, known) : null;
                 Range range = ranges.apply(i);
-if (source != null && range != null && silence(slot, source, time.nowMillis()) == Silence.COUNTS) { out[i] = givenSilence(slot, source, range, time, out[i]);
+                if (source != null && range != null && silence(slot, source, time.nowMillis()) == Silence.COUNTS) {
+                    out[i] = givenSilence(slot, source, range, time, out[i]);
                 }
             }
         }

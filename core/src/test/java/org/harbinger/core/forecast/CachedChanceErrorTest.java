@@ -29,22 +29,25 @@ class CachedChanceErrorTest {
     }
 
     private interface LookUp {
-void probability(Forecaster forecaster, int[] slot, Range range, ForecastTime time, float[] out);
-}
+        void probability(Forecaster forecaster, int[] slot, Range range, ForecastTime time, float[] out);
+    }
 
-@ParameterizedTest
-@MethodSource("seeds")
-void aLookUpIsNearTheFullForecast(int seed) {
-check(seed, (forecaster, slot, range, time, out) -> forecaster.probabilities(slot, 0, 1, range, time, out));
-}
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aLookUpIsNearTheFullForecast(int seed) {
+        check(seed, (forecaster, slot, range, time, out) -> forecaster.probabilities(slot, 0, 1, range, time, out));
+    }
 
-@ParameterizedTest
-@MethodSource("seeds")
-void aLookUpOfASensorsOwnRangeIsNearItToo(int seed) {
-check(seed, (forecaster, slot, range, time, out) -> forecaster.ownProbabilities(slot, 0, 1, new Range[] {range}, time, out));
-}
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aLookUpOfASensorsOwnRangeIsNearItToo(int seed) {
+        check(
+                seed,
+                (forecaster, slot, range, time, out) ->
+                        forecaster.ownProbabilities(slot, 0, 1, new Range[] {range}, time, out));
+    }
 
-private static void check(int seed, LookUp lookUp) {
+    private static void check(int seed, LookUp lookUp) {
         SplittableRandom random = new SplittableRandom(seed);
         boolean later = seed % 2 == 1;
         boolean slider = seed / 2 % 2 == 1;

@@ -27,9 +27,9 @@ class OwnEdgeLinesTest {
         int unsure = 0;
         for (int round = 0; round < 300; round++) {
             town.now += 2_000;
-// These readings teach nothing, so the full forecast is the one that the lines were made from.
-int read = random.nextInt(SENSORS);
-town.forecaster.observe(read, town.truth(read), town.now);
+            // These readings teach nothing, so the full forecast is the one that the lines were made from.
+            int read = random.nextInt(SENSORS);
+            town.forecaster.observe(read, town.truth(read), town.now);
             @Nullable Range[] ranges = new Range[SENSORS - FROM];
             for (int slot = FROM; slot < SENSORS; slot++) {
                 ranges[slot - FROM] = rangeNear(centres[slot]);
