@@ -17,7 +17,7 @@ Nothing can tell the old servers that they were replaced. They may reach nobody,
 |---|---|---|
 | The replacement has new credentials and a new token, and `restore` refuses otherwise. | The old servers reach neither the new ones nor a gateway that has moved. A writer with the new token cannot write to them. | `RestoredAccess` |
 | A gateway serves the first cluster that sends it a probe, until it restarts. | Two clusters that were created with one set of credentials | `ServedCluster` |
-| A gateway that a restore paused is resumed only after it has answered, and budgets count as spent after that. | The old cluster empties a sensor's bucket, the gateway moves, and the new cluster spends a full one. | `RollCall`, `GatewayWriter` |
+| A gateway that a restore paused is resumed only after it has answered, and budgets count as spent after that. | The old cluster empties a sensor's bucket, the gateway moves, and the new cluster spends a full one. | `GatewayCensus`, `GatewayWriter` |
 | After a take-over, clients are told the old id with a higher generation. | Clients that have heard the new cluster refuse the old, with no change to any client. | `Topology.statedGeneration` |
 
 The lab's field runs the same `Relay` as the real gateway, so the second rule holds in every simulation too.

@@ -15,7 +15,7 @@ import org.harbinger.index.metadata.MetadataCache;
 import org.harbinger.index.metadata.MetadataWriter;
 import org.harbinger.index.metadata.SharedGateways;
 import org.harbinger.index.metadata.Topology;
-import org.harbinger.index.probe.RollCall;
+import org.harbinger.index.probe.GatewayCensus;
 import org.harbinger.runtime.Host;
 
 /**
@@ -62,7 +62,7 @@ record GatewayWriter(
     }
 
     private CompletableFuture<List<String>> silentAmong(List<Gateway> gateways) {
-        return RollCall.silentAmong(gateways, host, metadata.topology().generation());
+        return GatewayCensus.silentAmong(gateways, host, metadata.topology().generation());
     }
 
     private static void requireNone(List<String> silent) {

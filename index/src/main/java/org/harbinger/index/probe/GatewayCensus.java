@@ -16,7 +16,7 @@ import org.harbinger.runtime.Host;
  * Finds out which gateways answer this cluster now. One that does has this cluster's credentials, and has read no sensor for another
  * cluster since it started. It sends no probe, and has connections of its own, which it closes at the end.
  */
-public final class RollCall {
+public final class GatewayCensus {
     private static final long SENDER = 1;
     private static final long LOOK_NANOS = 50_000_000;
     private static final int LOOKS_BETWEEN_REQUESTS = 20;
@@ -32,7 +32,7 @@ public final class RollCall {
     private final GatewayPort port;
     private final Set<Gateway> answered = ConcurrentHashMap.newKeySet();
 
-    private RollCall(Host host, ClusterGeneration generation, List<Gateway> asked) {
+    private GatewayCensus(Host host, ClusterGeneration generation, List<Gateway> asked) {
         this.host = host;
         this.asked = asked;
         this.port = new GatewayPort(host.network(), () -> generation);
@@ -45,7 +45,7 @@ public final class RollCall {
                 gateways.stream().filter(Gateway::relays).distinct().toList();
         return relays.isEmpty()
                 ? CompletableFuture.completedFuture(List.of())
-                : new RollCall(host, generation, relays).run();
+                : new GatewayCensus(host, generation, relays).run();
     }
 
     private CompletableFuture<List<String>> run() {
