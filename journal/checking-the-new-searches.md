@@ -68,6 +68,5 @@ The worst gap is own bounds, at 18 times a plain count. A search of 1,000 ids to
 
 ## Left open
 
-- `Query.withMode(Mode.ANY)` throws on a query that has the usual limit of 10,000. Set the limit first.
 - A group's probability uses the forecasts of silent and stuck sensors, as the reference says. So `limit` can offer a block whose sensors are all unchecked.
 - Not tried: five servers, a storm, a throttled reader of verified rows, and the new forms through a forced recovery or a restore.

@@ -217,9 +217,10 @@ public record Query(
         return with(draft -> draft.area = area);
     }
 
-    /** The same sensors, asked about in another mode. It has no slack and no groups. */
+    /** The same sensors, asked about in another mode. It has no slack and no groups. In {@link Mode#ANY}, a full page becomes the usual limit. */
     public Query withMode(Mode mode) {
         return with(draft -> {
+            draft.limit = mode == Mode.ANY && limit == MAX_LIMIT ? DEFAULT_TOP_LIMIT : limit;
             draft.mode = mode;
             draft.slackMeters = 0;
             draft.groupBy = null;

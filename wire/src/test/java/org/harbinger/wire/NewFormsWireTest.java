@@ -59,6 +59,7 @@ class NewFormsWireTest {
                 GROUPS.withAtLeast(3).withLimit(2),
                 USUAL.withMode(Mode.COUNT).withAtLeast(1),
                 USUAL.withLimit(5).withMode(Mode.ANY),
+                USUAL.withMode(Mode.ANY),
                 Query.of("k", new Area.Circle(1, 2, 3), USUAL.range(), Mode.ANY),
                 USUAL.withWhere(Map.of("opt.in", "a,b")),
                 USUAL.withWhere(Map.of("x", "y")).withWhereIn(Map.of("é &", List.of("a,b", "\""))))) {
