@@ -97,6 +97,11 @@ public final class GatewayMeter {
         return Math.min(1, recentProbes / (perSecond * LOAD_MEMORY_SECONDS));
     }
 
+    /** What {@link #load} would be after some time in which nobody sent a probe. */
+    public static double loadAfterLull(double load, double seconds) {
+        return load * StrictMath.exp(-seconds / LOAD_MEMORY_SECONDS);
+    }
+
     private void refill(long nowMillis) {
         if (nowMillis > updatedMillis) {
             double seconds = (double) (nowMillis - updatedMillis) / 1000;

@@ -1,5 +1,7 @@
 package org.harbinger.index.probe;
 
+import org.harbinger.cluster.Versions;
+import org.harbinger.api.ClusterVersion;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -24,6 +26,7 @@ public final class Probers implements ShardLeader.Factory {
     private final Host host;
     private final ServerClock clock;
     private final Replicas replicas;
+    private final Versions versions;
     private final Supplier<Topology> topology;
     private final GatewayPort port;
     private final List<BatchTimer> timers;
@@ -33,6 +36,7 @@ public final class Probers implements ShardLeader.Factory {
         this.host = host;
         this.clock = clock;
         this.replicas = replicas;
+        this.versions = rpc.versions();
         this.topology = topology;
         this.port = new GatewayPort(host.network(), () -> topology.get().generation());
         this.timers = host.loops().stream()
@@ -77,7 +81,7 @@ public final class Probers implements ShardLeader.Factory {
                 .thenComposeAsync(
                         _ -> group.machine() instanceof ShardMachine machine
                                         && machine.leader() instanceof Prober prober
-                                ? prober.request(ask, arrivedNanos)
+                                ? prober.request(ask, arrivedNanos, versions.has(ClusterVersion.RELEASE_0_5))
                                 : notLeader(),
                         batched(group));
     }

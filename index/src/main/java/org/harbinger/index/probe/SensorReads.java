@@ -64,6 +64,15 @@ final class SensorReads implements Reads {
         return refusal;
     }
 
+    /** Whether a read that was just refused for a busy gateway is worth offering again. One that must verify pays no price. */
+    boolean mayBeAdmittedSoon(int slot, WantedRead read, String app) {
+        askingApp = app;
+        boolean may = PURPOSES[read.getPurpose()] == Purpose.VERIFY
+                || state.contents().planner().isNearlyAffordable(slot, read.getValue(), this);
+        askingApp = "";
+        return may;
+    }
+
     /** Lets the planner read a sleeping sensor that has just woken. */
     void offerWoken(int slot) {
         woken = slot;

@@ -11,15 +11,18 @@ import org.jspecify.annotations.Nullable;
  * The reads that leaders have refused this server in the last second. At a busy place most queries want the same few,
  * and each would otherwise ask again, wait, and search again, only to hear the same. Thread-safe.
  *
- * <p>The query that was refused, known by a small number, does not heed it. So one goes on asking while it has time, and
- * a gateway that has room again is used.
+ * <p>If the refusal may soon end, the query that got it, known by a small number, does not heed it. So one goes on asking
+ * while it has time, and a gateway that has room again is used.
  *
  * <p>It is a table of a fixed size in which a newer refusal replaces an older. Forgetting one costs a request.
  */
 final class RecentRefusals {
     static final int NO_ASKER = 0;
 
-    private static final int ASKERS = 255;
+    /** In place of the asker, for a refusal that every query heeds. */
+    static final int LASTING = 255;
+
+    private static final int ASKERS = 254;
     private static final int LIFE_MILLIS = 1_000;
     private static final int ENTRIES = 1 << 14;
     private static final int CLOCK_MASK = (1 << 24) - 1;
