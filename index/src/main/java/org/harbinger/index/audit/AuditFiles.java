@@ -1,5 +1,7 @@
 package org.harbinger.index.audit;
 
+import java.util.stream.Stream;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -49,7 +51,10 @@ final class AuditFiles {
     private final long startNanos;
     private final long startWallMillis;
     private final Object files = new Object();
-    private List<AuditRecord> buffer = new ArrayList<>();
+    /** Each bucket's next block. A record is encoded while it is in the cache, and leaves the collector no object to copy. */
+    private ByteString.Output[] buffers = newBuffers();
+
+    private int buffered;
     private long prunedPeriod;
     private volatile long lastLossUpMillis;
 
@@ -62,11 +67,18 @@ final class AuditFiles {
     }
 
     synchronized void add(AuditRecord.Builder record) {
-        if (buffer.size() < MOST_BUFFERED) {
-            buffer.add(record.setSeenAtUpMs(upMillis()).build());
+        if (buffered < MOST_BUFFERED) {
+            // Encoded messages that lie end to end read as one, with the records of all.
+            byte[] alone = AuditBlock.newBuilder().addRecords(record.setSeenAtUpMs(upMillis())).build().toByteArray();
+            buffers[bucketOf(record.getClose().getId())].write(alone, 0, alone.length);
+            buffered++;
         } else {
             noteLoss();
         }
+    }
+
+    private static ByteString.Output[] newBuffers() {
+        return Stream.generate(ByteString::newOutput).limit(BUCKETS).toArray(ByteString.Output[]::new);
     }
 
     /** Some records up to now may be missing. */
@@ -123,35 +135,36 @@ final class AuditFiles {
     /** Returns once all that was added before is in the files, even if another thread is writing it. */
     void flush() {
         synchronized (files) {
-            List<AuditRecord> records = takeBuffer();
-            Map<Integer, List<AuditRecord>> byBucket = records.stream()
-                    .collect(Collectors.groupingBy(
-                            record -> bucketOf(record.getClose().getId())));
+            ByteString.Output[] byBucket = takeBuffers();
             long nowMillis = startWallMillis + upMillis();
             long period = nowMillis / FILE_MILLIS;
             try {
                 prune((nowMillis - HOUR_MILLIS) / FILE_MILLIS);
-                for (Map.Entry<Integer, List<AuditRecord>> bucket : byBucket.entrySet()) {
-                    append(PREFIX + period + "-" + run + "-" + bucket.getKey(), bucket.getValue());
+                for (int bucket = 0; bucket < BUCKETS; bucket++) {
+                    if (byBucket[bucket].size() > 0) {
+                        append(PREFIX + period + "-" + run + "-" + bucket, byBucket[bucket].toByteString());
+                    }
                 }
             } catch (IOException e) {
                 noteLoss();
-                LOG.warn("Left {} contacts out of this server's audit: {}", records.size(), e.getMessage());
+                LOG.warn("Left some contacts out of this server's audit: {}", e.getMessage());
             }
         }
     }
 
-    private synchronized List<AuditRecord> takeBuffer() {
-        List<AuditRecord> taken = buffer;
-        buffer = new ArrayList<>();
+    private synchronized ByteString.Output[] takeBuffers() {
+        ByteString.Output[] taken = buffers;
+        buffers = newBuffers();
+        buffered = 0;
         return taken;
     }
 
-    private void append(String name, List<AuditRecord> records) throws IOException {
+    private void append(String name, ByteString records) throws IOException {
         byte[] block = AuditBlock.newBuilder()
                 .setFormat(FORMAT)
-                .addAllRecords(records)
                 .build()
+                .toByteString()
+                .concat(records)
                 .toByteArray();
         try (AppendFile file = host.disk().append(name)) {
             long sizeBytes = file.size();
