@@ -214,6 +214,10 @@ final class CachedChances {
         }
     }
 
+    long prefetch(int slot) {
+        return present.prefetch(slot);
+    }
+
     /** Hold the slot's lock. */
     void forget(int slot) {
         caches.forEach(cache -> cache.forget(slot));

@@ -36,6 +36,10 @@ final class ChanceCache {
         return current.admit(edges) ? current : sketches;
     }
 
+    long prefetch(int slot) {
+        return columns.prefetch(slot);
+    }
+
     // The next three need the slot's lock.
 
     ValueEstimate values(FullForecast sensor, ForecastTime time) {

@@ -19,6 +19,8 @@ final class EdgeColumns implements LineTable {
     /** Loading a sensor's model costs about as much as making this many lines. */
     private static final int LINES_PER_LOAD = 8;
 
+    private static final int PREFETCHED_COLUMNS = 4;
+
     private static final int GENERATIONS = (1 << (Integer.SIZE - ChanceLine.BITS)) - 1;
     private static final int COLUMN_WORDS = SlotPages.SLOTS / 2;
 
@@ -120,6 +122,17 @@ final class EdgeColumns implements LineTable {
                 lines[n] = lineIn(page, column, index);
             }
         }
+    }
+
+    /** Loads a slot's header and its first few lines. */
+    long prefetch(int slot) {
+        long[] page = pages.of(slot);
+        int index = SlotPages.indexInPage(slot);
+        long sum = page.length > 0 ? page[index] : 0;
+        for (int column = 0; column < PREFETCHED_COLUMNS && wordsThrough(column) <= page.length; column++) {
+            sum += lineIn(page, column, index);
+        }
+        return sum;
     }
 
     /** Clears the header of each line that is of another generation, or strays. That flag is just below the generation. */
