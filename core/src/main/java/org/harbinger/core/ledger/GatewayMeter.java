@@ -99,7 +99,7 @@ public final class GatewayMeter {
 
     /** What {@link #load} would be after some time in which nobody sent a probe. */
     public static double loadAfterLull(double load, double seconds) {
-        return load * StrictMath.exp(-seconds / LOAD_MEMORY_SECONDS);
+        return seconds == 0 ? load : load * StrictMath.exp(-seconds / LOAD_MEMORY_SECONDS);
     }
 
     private void refill(long nowMillis) {

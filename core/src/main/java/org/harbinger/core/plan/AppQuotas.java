@@ -68,7 +68,8 @@ final class AppQuotas {
     /** How much an app's interest in a sensor counts: 1, unless it is past its savings there. */
     float weight(String app, int slot) {
         double[] owed = owedReads.get(app);
-        return owed == null ? 1 : (float) StrictMath.exp(Math.min(0, SAVINGS_READS - owed[wardOf(slot)]) / FADE_READS);
+        // Finding the ward takes 100 ns, and most apps are rationed in none.
+        return owed == null || most(owed) <= SAVINGS_READS ? 1 : (float) StrictMath.exp(Math.min(0, SAVINGS_READS - owed[wardOf(slot)]) / FADE_READS);
     }
 
     /** {@code stakesPerSecond} is from all apps, and {@code luck} is uniform from 0 to 1. */
@@ -130,7 +131,11 @@ final class AppQuotas {
     }
 
     private static double most(double[] owed) {
-        return Arrays.stream(owed).max().orElse(0);
+        double most = 0;
+        for (double reads : owed) {
+            most = reads > most ? reads : most;
+        }
+        return most;
     }
 
     /** Those that are worth telling the followers. */

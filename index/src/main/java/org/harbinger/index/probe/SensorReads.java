@@ -38,13 +38,17 @@ final class SensorReads implements Reads {
         this.topology = topology;
     }
 
+    long wallMillis() {
+        return clock.wallMillis();
+    }
+
     SensorTable table() {
         return table;
     }
 
     /** Returns null if a probe of ours is on its way to the sensor, and otherwise why none is. */
     @Nullable
-    Reason offer(int slot, WantedRead read, String app) {
+    Reason offer(int slot, WantedRead read, String app, long wallMillis) {
         String id = read.getId();
         if (pipeline.isUncommitted(slot)) {
             return null;
@@ -58,7 +62,7 @@ final class SensorReads implements Reads {
         askingApp = app;
         Purpose purpose = PURPOSES[read.getPurpose()];
         verifying = purpose == Purpose.VERIFY;
-        Reason refusal = state.contents().planner().request(slot, read.getValue(), purpose, clock.wallMillis(), this);
+        Reason refusal = state.contents().planner().request(slot, read.getValue(), purpose, wallMillis, this);
         askingApp = "";
         verifying = false;
         return refusal;
