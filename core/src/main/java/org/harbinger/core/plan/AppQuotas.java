@@ -69,7 +69,9 @@ final class AppQuotas {
     float weight(String app, int slot) {
         double[] owed = owedReads.get(app);
         // Finding the ward takes 100 ns, and most apps are rationed in none.
-        return owed == null || most(owed) <= SAVINGS_READS ? 1 : (float) StrictMath.exp(Math.min(0, SAVINGS_READS - owed[wardOf(slot)]) / FADE_READS);
+        return owed == null || most(owed) <= SAVINGS_READS
+                ? 1
+                : (float) StrictMath.exp(Math.min(0, SAVINGS_READS - owed[wardOf(slot)]) / FADE_READS);
     }
 
     /** {@code stakesPerSecond} is from all apps, and {@code luck} is uniform from 0 to 1. */

@@ -60,7 +60,8 @@ final class StakedSensors {
         FoundStakes.Builder message = FoundStakes.newBuilder().setWhole(whole).setPatient(patient);
         for (int i = 0; i < size(); i++) {
             if (isWorthTelling(i)) {
-                message.addIds(UnsafeByteOperations.unsafeWrap(table.idUtf8(slots.getInt(i)))).addStakes(stake(i));
+                message.addIds(UnsafeByteOperations.unsafeWrap(table.idUtf8(slots.getInt(i))))
+                        .addStakes(stake(i));
             }
         }
         return message.build();

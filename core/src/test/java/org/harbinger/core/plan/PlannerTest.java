@@ -1,8 +1,10 @@
 package org.harbinger.core.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.harbinger.api.Area;
@@ -240,6 +242,38 @@ class PlannerTest {
         // Their buckets hold 11,000 reads. The allowance is 3 a sensor-hour, and two minutes' savings.
         assertThat(contacts).filteredOn(c -> c.purpose() == Purpose.VERIFY).hasSizeBetween(500, 1010);
         assertThat(large.ask(everywhere[99])).contains(Reason.BUDGET);
+    }
+
+    @Test
+    void aReadIsWorthWaitingForOnlyIfALullCouldMakeItAffordable() {
+        town.pass(120);
+        float price = (float) town.leader.price();
+        town.gatewayLoad = 1;
+
+        assertThat(town.leader.request(1, 10 * price, Purpose.QUERY, town.nowMillis, town))
+                .isEqualTo(Reason.GATEWAY_BUSY);
+        assertThat(town.leader.isNearlyAffordable(1, 10 * price, 1_000, town)).isTrue();
+        assertThat(town.leader.isNearlyAffordable(1, 2 * price, 1_000, town)).isFalse();
+        assertThat(town.leader.isNearlyAffordable(1, 2 * price, 10_000, town)).isTrue();
+    }
+
+    @Test
+    void aFollowerLearnsTheLeadersStakesOfARankedQuery() {
+        town.pass(5, Town.near(100, Mode.TOP).withLimit(3));
+        town.pass(3);
+
+        double[] leaders = IntStream.range(80, 120)
+                .mapToDouble(town.leader::weightedStakesPerSecond)
+                .toArray();
+        double[] followers = IntStream.range(80, 120)
+                .mapToDouble(town.follower::weightedStakesPerSecond)
+                .toArray();
+        double leadersSum = Arrays.stream(leaders).sum();
+        double followersSum = Arrays.stream(followers).sum();
+        assertThat(leadersSum).isPositive();
+        for (int i = 0; i < leaders.length; i++) {
+            assertThat(followers[i] / followersSum).isCloseTo(leaders[i] / leadersSum, within(0.002));
+        }
     }
 
     @Test

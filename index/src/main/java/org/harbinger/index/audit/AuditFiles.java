@@ -1,17 +1,13 @@
 package org.harbinger.index.audit;
 
-import java.util.stream.Stream;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.harbinger.index.audit.wire.AuditBlock;
 import org.harbinger.index.audit.wire.AuditRecord;
 import org.harbinger.index.shard.wire.Close;
@@ -69,7 +65,10 @@ final class AuditFiles {
     synchronized void add(AuditRecord.Builder record) {
         if (buffered < MOST_BUFFERED) {
             // Encoded messages that lie end to end read as one, with the records of all.
-            byte[] alone = AuditBlock.newBuilder().addRecords(record.setSeenAtUpMs(upMillis())).build().toByteArray();
+            byte[] alone = AuditBlock.newBuilder()
+                    .addRecords(record.setSeenAtUpMs(upMillis()))
+                    .build()
+                    .toByteArray();
             buffers[bucketOf(record.getClose().getId())].write(alone, 0, alone.length);
             buffered++;
         } else {

@@ -1,15 +1,15 @@
 package org.harbinger.index.probe;
 
-import org.harbinger.cluster.Versions;
-import org.harbinger.api.ClusterVersion;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import org.harbinger.api.ClusterVersion;
 import org.harbinger.cluster.ClusterException;
 import org.harbinger.cluster.Group;
 import org.harbinger.cluster.Replicas;
 import org.harbinger.cluster.Rpc;
+import org.harbinger.cluster.Versions;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Service;
 import org.harbinger.index.metadata.Topology;

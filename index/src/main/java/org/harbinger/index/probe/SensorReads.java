@@ -69,10 +69,10 @@ final class SensorReads implements Reads {
     }
 
     /** Whether a read that was just refused for a busy gateway is worth offering again. One that must verify pays no price. */
-    boolean mayBeAdmittedSoon(int slot, WantedRead read, String app) {
+    boolean mayBeAdmittedWithin(long leftMillis, int slot, WantedRead read, String app) {
         askingApp = app;
         boolean may = PURPOSES[read.getPurpose()] == Purpose.VERIFY
-                || state.contents().planner().isNearlyAffordable(slot, read.getValue(), this);
+                || state.contents().planner().isNearlyAffordable(slot, read.getValue(), leftMillis, this);
         askingApp = "";
         return may;
     }
