@@ -46,7 +46,9 @@ It costs this: if the broker's queue overflows, a dropped message leaves the old
 
 The fix for hemispheres costs a little too. A point that is wrongly south or west, beside right columns that are positive, is not noticed.
 
-## What stays open
+## What stayed open
+
+All four [have since been mended](what-a-source-cannot-know.md), and so has the held-up message above.
 
 | Input | What happens | Shown by |
 |---|---|---|

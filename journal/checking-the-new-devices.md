@@ -21,7 +21,7 @@ The broker dropped 980 messages. Those bays stayed matches, and the one that was
 In the same run afterwards, that bay had `awaits-push`. The 980 were still matches 74 s after their last reading, at 0.98, by the plain forecast, which fades as for any sensor.
 
 It costs up to one heartbeat of certainty after an outage, even if the broker dropped nothing. A bridge whose clock is over 30 s ahead of its messages' times now states no coverage.
-A queue that overflows in a shorter stall is still missed.
+A queue that overflowed in a shorter stall was still missed, so [a count of messages](what-a-source-cannot-know.md#a-short-overflow-of-the-broker) has replaced this rule.
 
 ## One sleeper broke the searches of 0.4.0's client
 

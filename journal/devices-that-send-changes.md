@@ -19,6 +19,7 @@ That wastes up to one heartbeat of certainty after a restart. Weighing a gap by 
 
 A source can be connected and still hear nothing, when the network behind the broker is down. So traffic is kept as a second test:
 once more heartbeats in a row have failed than its loss explains, the leader logs that the gateway is deaf, and all its sensors must push again.
+That was too slow, and [silence now counts only up to the source's last message](what-a-source-cannot-know.md#a-source-that-is-connected-but-deaf).
 
 ## What silence is worth
 

@@ -6,7 +6,7 @@ Promise: P23 (`age_s` is never younger than the evidence).
 Steps: A site's Mosquitto forwards to the central one. Stall that link, publish a bare 9 at the site, and free the link
 20 s later. --control leaves out the stall.
 
-Expected: an age of about 20 s, or none. Got: about 1 s.
+Expected: an age of about 20 s, or none. Got: about 1 s. The bridge has its default options.
 
 Cause: MQTT carries no mark of such a delay, and the bridge's pings cover only its own link.
 """
@@ -37,7 +37,7 @@ with OneServer() as rig:
     register(rig, ["d"])
     start_broker(rig)
     link = Relay()
-    start_bridge(rig, "--format", "json", "--topic", "docks/{id}")
+    start_bridge(rig, "--format", "json", "--topic", "docks/{id}", direct=False)
     await_ready(rig, "bridge")
     with open(rig.folder + "/site.conf", "w") as file:
         file.write(

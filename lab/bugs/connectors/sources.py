@@ -182,7 +182,10 @@ def start_broker(rig, *settings):
     until(listens, "the broker", 30)
 
 
-def start_bridge(rig, *options, port=BROKER_PORT, **more):
+def start_bridge(rig, *options, port=BROKER_PORT, direct=True, **more):
+    """With `direct`, a bridge for plain JSON takes messages with no time."""
+    if direct and "json" in options and "--time-path" not in options:
+        options = (*options, "--date-by-arrival")
     spawn(rig, "bridge", "gateway", "b", "--mqtt", f"mqtt://127.0.0.1:{port}", *options, **more)
 
 

@@ -6,7 +6,7 @@ from checks.scope import scope
 from checks.verdict import Verdict
 from events import Event
 
-COLUMNS = set("name out_of_service expected low high forecast_for age_s last_value last_taken_at attributes".split())
+COLUMNS = set("name out_of_service expected low high age_s last_value last_taken_at attributes".split())
 
 
 def check(history: History, verdict: Verdict, event: Event) -> None:

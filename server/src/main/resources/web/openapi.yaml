@@ -234,6 +234,7 @@ paths:
         An array of readings, or one on each line. A refused one does not stop the others. The report counts a reading as `created` if it was its
         sensor's newest, and as `unchanged` if it was a repeat or came late. Readings may be sent in any order and any number of times.
         They cost no budget, and never verify. A key must have been made with `push`, and serves only that gateway's sensors.
+      parameters: [{$ref: "#/components/parameters/source"}]
       security: [{key: []}, {operator: []}]
       requestBody:
         required: true
@@ -249,14 +250,28 @@ paths:
       tags: [Sensors]
       summary: Say that a source has missed none of its sensors' messages
       description: >-
-        The silence of a sensor with `heartbeat_s` is evidence only while its gateway has stated this up to the last 30 s. Send it every 5 s.
+        The silence of a sensor with `heartbeat_s` is evidence only while the source of its last push has stated this up to the last 30 s. Send it every 5 s.
         It is kept only in memory. It gets a 409 until an upgrade from 0.4.0 is finalized.
+      parameters: [{$ref: "#/components/parameters/source"}]
       security: [{key: []}, {operator: []}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Coverage"}}}
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/CoverageTaken"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/readings/sensors:
+    post:
+      operationId: listSourceSensors
+      tags: [Sensors]
+      summary: List the ids of the sensors that a source pushes for
+      description: A page may be empty although others follow.
+      security: [{key: []}, {operator: []}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/SourceListing"}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/SourceSensors"}}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/sensor-lookups:
     post:
@@ -926,6 +941,7 @@ components:
     kind: {name: kind, in: path, required: true, schema: {type: string}}
     name: {name: name, in: path, required: true, schema: {type: string}}
     ticket: {name: Harbinger-Ticket, in: header, schema: {type: string}, description: "From POST /v1/tickets. Take one for each write, and send the same one with every retry. The write is refused with a 409 if one with a later ticket was saved first."}
+    source: {name: Harbinger-Source, in: header, schema: {type: string}, description: "A name for the program that sends this. A coverage needs one, and vouches only for the pushes that came under it."}
     ifMatch: {name: If-Match, in: header, schema: {type: string}, description: "The write is refused with a 412 unless its target has one of these ETags, or with *, unless it exists."}
     ifNoneMatch: {name: If-None-Match, in: header, schema: {type: string}, description: "The write is refused with a 412 if its target has one of these ETags, or with *, if it exists."}
   headers:
@@ -1180,12 +1196,25 @@ components:
         gateway: {type: string, description: "Required with the operator's token. A key names its own."}
         since: {type: string, format: date-time, description: "The source has listened without a break since then"}
         through: {type: string, format: date-time, description: "The cluster has acknowledged all that it heard up to then"}
+        loss: {type: number, minimum: 0, maximum: 1, description: "The share of messages that the devices' own counters show to have been lost"}
+        lag_s: {type: integer, minimum: 0, maximum: 600, description: "How far behind the source is when all is well, as a feed is between two copies"}
+    SourceListing:
+      type: object
+      properties:
+        gateway: {type: string, description: "Required with the operator's token. A key names its own."}
+        cursor: {type: string, description: "The last page's next_cursor"}
+    SourceSensors:
+      type: object
+      required: [ids]
+      properties:
+        ids: {type: array, items: {type: string}}
+        next_cursor: {type: [string, "null"]}
     CoverageTaken:
       type: object
       required: [gateway, current]
       properties:
         gateway: {type: string}
-        current: {type: boolean, description: "False if `through` is over 30 s ago, so that no silence counts"}
+        current: {type: boolean, description: "False if `through` is over 30 s and `lag_s` ago, so that no silence counts"}
     Estimate:
       type: object
       description: The numbers are null if nothing has been read or imported.
@@ -1252,6 +1281,7 @@ components:
         out_of_service: {type: boolean}
         unknown: {type: boolean, description: "In place of a value: the sensor said something that gives none. It is unchecked until it gives a value from this time or later."}
         taken_at: {type: string, format: date-time, description: "At most 5 s ahead, and a year back. A repeat must give the same."}
+        taken_until: {type: string, format: date-time, description: "If the time is not exact: the latest at which it can have been taken. taken_at is then the earliest."}
         as_of: {type: string, format: date-time, description: "When the source held this to be the sensor's newest reading. With a later one, a line corrects a value, or with out_of_service false ends an out-of-service, and keeps its taken_at."}
     BulkReport:
       type: object

@@ -9,6 +9,7 @@ package org.harbinger.api;
  * @param asOfMillis a time at which its source still held it to be the sensor's newest, or 0. It is not the reading's date.
  * @param reopens whether it takes back any "out of service" that its source gave with an earlier {@code asOfMillis}
  * @param isUnknown whether the sensor said something at that time which gives no value, so that what it said before is no longer sure
+ * @param takenUntilMillis 0 if its time is exact. Otherwise it was taken at some moment from {@code takenAtMillis} up to this.
  */
 public record PushedReading(
         String id,
@@ -17,7 +18,8 @@ public record PushedReading(
         boolean isBoolean,
         long asOfMillis,
         boolean reopens,
-        boolean isUnknown) {
+        boolean isUnknown,
+        long takenUntilMillis) {
     /** Why a cluster with no gateways refuses a reading. It may be about to be restored, so a sender should keep the reading. */
     public static final String CLUSTER_IS_EMPTY = "no sensor has this id, since the cluster is empty";
 
@@ -36,11 +38,15 @@ public record PushedReading(
         Refusal.require(asOfMillis == 0 || asOfMillis >= takenAtMillis, "as_of", "must not be before taken_at");
         Refusal.require(!reopens || asOfMillis != 0, "as_of", "is required to reopen a sensor");
         Refusal.require(!isUnknown || Double.isNaN(value), "unknown", "cannot go with a value");
+        Refusal.require(
+                takenUntilMillis == 0 || takenUntilMillis >= takenAtMillis,
+                "taken_until",
+                "must not be before taken_at");
     }
 
     public PushedReading(
             String id, double value, long takenAtMillis, boolean isBoolean, long asOfMillis, boolean reopens) {
-        this(id, value, takenAtMillis, isBoolean, asOfMillis, reopens, false);
+        this(id, value, takenAtMillis, isBoolean, asOfMillis, reopens, false, 0);
     }
 
     public PushedReading(String id, double value, long takenAtMillis, boolean isBoolean, long asOfMillis) {
@@ -67,7 +73,7 @@ public record PushedReading(
 
     /** Leaves the sensor unchecked until it gives a value that was taken at this time or later. */
     public static PushedReading unknown(String id, long takenAtMillis) {
-        return new PushedReading(id, Double.NaN, takenAtMillis, false, 0, false, true);
+        return new PushedReading(id, Double.NaN, takenAtMillis, false, 0, false, true, 0);
     }
 
     public static PushedReading reopened(String id, long asOfMillis) {
@@ -82,13 +88,26 @@ public record PushedReading(
                 isBoolean,
                 millis,
                 reopens && (millis != 0 || Double.isNaN(value)),
-                isUnknown);
+                isUnknown,
+                takenUntilMillis);
+    }
+
+    /** The same, for a source that knows only that it was taken by this time. */
+    public PushedReading takenUntil(long millis) {
+        return new PushedReading(id, value, takenAtMillis, isBoolean, asOfMillis, reopens, isUnknown, millis);
     }
 
     /** The same, from a source that held the sensor to be in service at its {@code asOfMillis} if it gives a value. */
     public PushedReading reopening() {
         return new PushedReading(
-                id, value, takenAtMillis, isBoolean, asOfMillis, !isOutOfService() && !isUnknown, isUnknown);
+                id,
+                value,
+                takenAtMillis,
+                isBoolean,
+                asOfMillis,
+                !isOutOfService() && !isUnknown,
+                isUnknown,
+                takenUntilMillis);
     }
 
     public boolean isOutOfService() {

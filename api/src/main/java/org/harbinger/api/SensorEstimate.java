@@ -48,7 +48,7 @@ public record SensorEstimate(
 
     /** Where several hold, the first is given. */
     public enum Silence {
-        /** Its gateway has stated no {@link Coverage} that reaches up to the present. */
+        /** The source of its last push has stated no {@link Coverage} that reaches up to the present, or has long brought no message. */
         SOURCE_UNHEARD,
         /** Messages may have gone unheard since its last push. */
         AWAITS_PUSH,

@@ -129,8 +129,8 @@ final class GatewayCommand implements Callable<Integer> {
     }
 
     private void followBroker(MqttOptions mqtt, HarbingerClient client) throws IOException, InterruptedException {
-        Uploader uploader = uploaderOf(client);
         Pusher pusher = ClusterOptions.pusher(client);
+        Uploader uploader = new Uploader(pusher::push, RealHost.CLOCK);
         // A key names its own gateway, which the bridge's id need not.
         String gateway = ClusterOptions.token().isEmpty() ? "" : Objects.toString(id, "");
         CoverageStatements coverages =
@@ -167,7 +167,8 @@ final class GatewayCommand implements Callable<Integer> {
     }
 
     private void followFeed(GbfsOptions gbfs, HarbingerClient client) throws IOException, InterruptedException {
-        Uploader uploader = uploaderOf(client);
+        Pusher pusher = ClusterOptions.pusher(client);
+        Uploader uploader = new Uploader(pusher::push, RealHost.CLOCK);
         String gateway = idOr("gbfs", gbfs.url.toString());
         String token = ClusterOptions.token();
         StationCounts counts = BadUsage.unlessUnderstood(() -> StationCounts.parse(gbfs.counts));
@@ -177,6 +178,8 @@ final class GatewayCommand implements Callable<Integer> {
                 reading.idPrefix,
                 counts,
                 gbfs.ttl(),
+                pusher,
+                token.isEmpty() ? "" : gateway,
                 uploader,
                 RealHost.CLOCK);
         if (token.isEmpty()) {
@@ -226,10 +229,6 @@ final class GatewayCommand implements Callable<Integer> {
     /** Two gateways with one id would take each other's messages or stations, so a made-up id depends on what is followed. */
     private String idOr(String prefix, String source) {
         return id != null ? id : prefix + "-" + HexFormat.of().toHexDigits(source.hashCode());
-    }
-
-    private static Uploader uploaderOf(HarbingerClient client) {
-        return new Uploader(ClusterOptions.pusher(client)::push, RealHost.CLOCK);
     }
 
     private static void announce(Object source, Uploader uploader) {

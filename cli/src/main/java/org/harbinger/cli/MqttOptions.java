@@ -60,10 +60,9 @@ final class MqttOptions {
     List<Integer> ports = new ArrayList<>();
 
     @Option(
-            names = "--trust-retained",
-            description =
-                    "No other broker forwards to this one, so a retained message with no time is new when it is published.")
-    boolean trustsRetained;
+            names = "--date-by-arrival",
+            description = "Takes messages with no time. Give it only if the devices publish straight to this broker.")
+    boolean datesByArrival;
 
     @Option(
             names = "--mqtt-user",
@@ -122,9 +121,10 @@ final class MqttOptions {
     }
 
     Undated undated(boolean hasTimePath) {
-        if (format != MessageFormat.JSON || hasTimePath) {
-            return Undated.NONE;
-        }
-        return trustsRetained ? Undated.EVEN_IF_RETAINED : Undated.UNLESS_RETAINED;
+        BadUsage.unless(
+                !datesByArrival || (format == MessageFormat.JSON && !hasTimePath),
+                "--date-by-arrival",
+                "needs --format json, and no --time-path");
+        return datesByArrival ? Undated.BY_ARRIVAL : Undated.REFUSED;
     }
 }

@@ -31,14 +31,16 @@ import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
 import org.harbinger.api.Range;
 import org.harbinger.api.Sensor;
+import org.harbinger.api.SensorEstimate.Silence;
 import org.harbinger.api.StationCounts;
+import org.harbinger.client.HarbingerClient;
+import org.harbinger.client.Pusher;
 import org.harbinger.gateway.TlsFiles;
 import org.harbinger.gateway.gbfs.FeedClient;
 import org.harbinger.gateway.gbfs.FeedException;
 import org.harbinger.gateway.gbfs.FeedFollower;
 import org.harbinger.gateway.gbfs.StationRegistrar;
 import org.harbinger.gateway.push.Uploader;
-import org.harbinger.knownbugs.KnownBug;
 import org.harbinger.runtime.RealHost;
 import org.harbinger.wire.SensorState;
 import org.junit.jupiter.api.AfterEach;
@@ -312,7 +314,6 @@ class GbfsFeedTest {
     }
 
     @Test
-    @KnownBug(value = "A key cannot list its gateway's sensors", failsWith = "but was: PREDICTED_MATCH")
     void aStationThatLeftWhileAGatewayWithOnlyAKeyWasDownIsUnchecked() throws Exception {
         publishStations("station_information", 86_400, place(1, ""));
         publishStations("station_status", 60, status(1, 8, true, feedSeconds - 60));
@@ -320,18 +321,48 @@ class GbfsFeedTest {
         publishStations("station_status", 60);
 
         URI url = URI.create("http://127.0.0.1:" + publisher.getAddress().getPort() + "/station_status");
-        Uploader uploader = new Uploader(server.client.pusher(server.token)::push, RealHost.CLOCK);
-        new FeedFollower(
-                        new FeedClient(url, List.of(), TlsFiles.NONE),
-                        null,
-                        "p",
-                        counts,
-                        null,
-                        uploader,
-                        RealHost.CLOCK)
-                .round();
+        String key = server.operator
+                .call("PUT", "/v1/keys/feed", Map.of("push", "paris"))
+                .join()
+                .path("secret")
+                .asString();
+        try (HarbingerClient client =
+                HarbingerClient.to(List.of(server.url)).apiKey(key).build()) {
+            Pusher pusher = client.pusher();
+            new FeedFollower(
+                            new FeedClient(url, List.of(), TlsFiles.NONE),
+                            null,
+                            "p",
+                            counts,
+                            null,
+                            pusher,
+                            "",
+                            new Uploader(pusher::push, RealHost.CLOCK),
+                            RealHost.CLOCK)
+                    .round();
+        }
 
         assertThat(onlyLabel()).isEqualTo(Label.UNCHECKED);
+    }
+
+    @Test
+    void aFeedCoversTheSilenceOfAStationWithAHeartbeat() throws Exception {
+        long seconds = Instant.now().getEpochSecond();
+        feedSeconds = seconds;
+        publishStations("station_information", 86_400, place(1, ""));
+        publishStations("station_status", 60, status(1, 8, true, seconds - 600));
+        FeedFollower follower = follower("station_status");
+        follower.round();
+        server.operator
+                .putSensor(state("p1").sensor().withHeartbeatSeconds(7_200))
+                .join();
+
+        publishStations("station_status", 60, status(1, 9, true, seconds - 5));
+        follower.round();
+
+        while (server.client.estimate("p1", Range.atLeast(5)).join().silence() != Silence.COUNTS) {
+            Thread.sleep(100);
+        }
     }
 
     @Test
@@ -385,6 +416,8 @@ class GbfsFeedTest {
                         "p",
                         counts,
                         null,
+                        server.operator.pusher(),
+                        "g",
                         uploader,
                         RealHost.CLOCK)
                 .round();
@@ -446,13 +479,16 @@ class GbfsFeedTest {
 
     private FeedFollower follower(String file, Consumer<String> log) throws IOException {
         URI url = URI.create("http://127.0.0.1:" + publisher.getAddress().getPort() + "/" + file);
+        Pusher pusher = server.operator.pusher();
         return new FeedFollower(
                 new FeedClient(url, List.of(), TlsFiles.NONE),
                 new StationRegistrar(server.operator, "paris", "bike-dock", counts),
                 "p",
                 counts,
                 null,
-                new Uploader(server.client.pusher(server.token)::push, RealHost.CLOCK, log),
+                pusher,
+                "paris",
+                new Uploader(pusher::push, RealHost.CLOCK, log),
                 RealHost.CLOCK);
     }
 

@@ -8,7 +8,9 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
+import org.harbinger.api.Coverage;
 import org.harbinger.api.PushedReading;
+import org.harbinger.gateway.mqtt.MqttBridge.Undated;
 import org.harbinger.gateway.push.Uploader;
 import org.harbinger.runtime.RealHost;
 import org.harbinger.wire.BulkReport;
@@ -44,6 +46,35 @@ class MqttBacklogTest {
                     assertThat(pushed.take().id()).isEqualTo("d" + n);
                 }
             }
+        }
+    }
+
+    /** The broker has its default limits, and the bridge is held up only while the burst is published. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void noCoverageSpansTheMessagesThatABrokerHasDropped(boolean version5, @TempDir Path folder) throws Exception {
+        CompletableFuture<Boolean> clusterIsBack = new CompletableFuture<>();
+        Uploader uploader = new Uploader(
+                readings -> readings.isEmpty() ? push(readings) : clusterIsBack.thenCompose(_ -> push(readings)),
+                RealHost.CLOCK);
+        try (Mosquitto broker = new Mosquitto(folder, "allow_anonymous true");
+                var bridge = new RunningBridge(broker, version5, uploader, Undated.REFUSED, "")) {
+            long sinceMillis = bridge.coverages.take().sinceMillis();
+            broker.publish(
+                    "docks/all",
+                    IntStream.range(0, BACKLOG)
+                            .mapToObj(n -> "{\"id\": \"d%d\", \"value\": 1, \"time\": %d}"
+                                    .formatted(n, System.currentTimeMillis() + 60_000))
+                            .toList());
+            long publishedMillis = System.currentTimeMillis();
+            clusterIsBack.complete(true);
+
+            Coverage next;
+            do {
+                next = bridge.coverages.take();
+            } while (next.throughMillis() < publishedMillis);
+            assertThat(pushed.size()).as("the broker has dropped some").isLessThan(BACKLOG);
+            assertThat(next.sinceMillis()).isGreaterThan(sinceMillis).isGreaterThanOrEqualTo(publishedMillis);
         }
     }
 

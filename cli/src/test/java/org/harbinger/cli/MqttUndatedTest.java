@@ -41,7 +41,6 @@ class MqttUndatedTest {
             broker.publish("docks/2", List.of("{\"id\": \"retained\", \"value\": 2}"), "--retain");
 
             try (var _ = new RunningBridge(broker, true, uploader)) {
-                assertThat(warnings.take()).startsWith("The message on docks/2 is retained and has no time");
                 broker.publish("docks/3", List.of("{damaged", "{\"id\": \"live\", \"value\": 3}"));
 
                 assertThat(takeValue().id()).isEqualTo("live");
@@ -55,19 +54,33 @@ class MqttUndatedTest {
         }
     }
 
-    /** Another broker that forwards its retained messages publishes them just so. */
+    /** Another broker that forwards its queue, or its retained messages, publishes them just so. */
     @ParameterizedTest
-    @CsvSource({"true, UNLESS_RETAINED, plain", "false, UNLESS_RETAINED, plain", "true, EVEN_IF_RETAINED, stored"})
-    void aMessageThatIsPublishedAsRetainedCountsOnlyIfItIsTrusted(
-            boolean version5, Undated undated, String first, @TempDir Path folder) throws Exception {
+    @CsvSource({"true, --retain", "false, --retain", "true, --quiet", "false, --quiet"})
+    void aMessageWithNoTimeGivesNoReadingUnlessItMayBeDatedByItsArrival(
+            boolean version5, String how, @TempDir Path folder) throws Exception {
         Uploader uploader = new Uploader(this::push, RealHost.CLOCK, warnings::add);
         try (Mosquitto broker = new Mosquitto(folder, "allow_anonymous true");
-                var _ = new RunningBridge(broker, version5, uploader, undated, "")) {
-            broker.publish("docks/1", List.of("{\"id\": \"stored\", \"value\": 1}"), "--retain");
-            broker.publish("docks/2", List.of("{\"id\": \"plain\", \"value\": 2}"));
+                var _ = new RunningBridge(broker, version5, uploader, new MqttOptions().undated(false), "")) {
+            broker.publish("docks/1", List.of("{\"id\": \"held\", \"value\": 1}"), how);
+            broker.publish("docks/2", List.of("{\"id\": \"dated\", \"value\": 2, \"time\": 1700000000}"));
 
-            assertThat(takeValue().id()).isEqualTo(first);
-            assertThat(first.equals("stored") || doubted.contains("stored")).isTrue();
+            assertThat(takeValue().id()).isEqualTo("dated");
+            assertThat(doubted).containsExactly("held");
+            assertThat(warnings.take()).contains("docks/1 has no time", "--date-by-arrival");
+        }
+    }
+
+    @Test
+    void aMessageThatIsDatedByItsArrivalHasBothEndsOfItsTime(@TempDir Path folder) throws Exception {
+        try (Mosquitto broker = new Mosquitto(folder, "allow_anonymous true");
+                var _ = new RunningBridge(broker, true, new Uploader(this::push, RealHost.CLOCK))) {
+            long beforeMillis = System.currentTimeMillis();
+            broker.publish("docks/1", List.of("{\"id\": \"live\", \"value\": 1}"), "--retain");
+
+            PushedReading reading = takeValue();
+            assertThat(reading.takenUntilMillis())
+                    .isGreaterThanOrEqualTo(Math.max(beforeMillis, reading.takenAtMillis()));
         }
     }
 
@@ -81,7 +94,7 @@ class MqttUndatedTest {
             Mosquitto.run(new ProcessBuilder(
                     ("mosquitto_sub -h 127.0.0.1 -c -i bridge -q 1 -t docks/# -C 1 -p " + broker.port).split(" ")));
 
-            try (var _ = new RunningBridge(broker, version5, uploader, Undated.EVEN_IF_RETAINED, "")) {
+            try (var _ = new RunningBridge(broker, version5, uploader, Undated.BY_ARRIVAL, "")) {
                 broker.publish(
                         "docks/2",
                         List.of(
@@ -100,14 +113,14 @@ class MqttUndatedTest {
             throws Exception {
         Uploader stuck = new Uploader(_ -> new CompletableFuture<>(), RealHost.CLOCK, warnings::add);
         try (Mosquitto broker = new Mosquitto(folder, "allow_anonymous true\nuse_username_as_clientid true")) {
-            new RunningBridge(broker, version5, stuck, Undated.NONE, "search").close();
+            new RunningBridge(broker, version5, stuck, Undated.REFUSED, "search").close();
             broker.publish("docks/1", List.of("{\"id\": \"kept\", \"value\": 1, \"time\": 1800000000}"), "-u", "dock");
 
-            assertThatThrownBy(() -> new RunningBridge(broker, version5, stuck, Undated.UNLESS_RETAINED, "search"))
-                    .hasMessageContainingAll("one client id", "--time-path");
+            assertThatThrownBy(() -> new RunningBridge(broker, version5, stuck, Undated.BY_ARRIVAL, "search"))
+                    .hasMessageContainingAll("one client id", "--date-by-arrival");
 
             Uploader uploader = new Uploader(this::push, RealHost.CLOCK, warnings::add);
-            try (var _ = new RunningBridge(broker, version5, uploader, Undated.NONE, "search")) {
+            try (var _ = new RunningBridge(broker, version5, uploader, Undated.REFUSED, "search")) {
                 assertThat(takeValue().id()).isEqualTo("kept");
             }
         }

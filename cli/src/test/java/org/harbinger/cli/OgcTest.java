@@ -2,6 +2,7 @@ package org.harbinger.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.net.URI;
@@ -17,7 +18,6 @@ import java.util.stream.IntStream;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.PushedReading;
 import org.harbinger.api.Sensor;
-import org.harbinger.knownbugs.KnownBug;
 import org.harbinger.ports.Ports;
 import org.harbinger.wire.Json;
 import org.junit.jupiter.api.AfterAll;
@@ -98,31 +98,16 @@ class OgcTest {
     }
 
     @Test
-    void gdalFiltersTheTimeOfTheForecastItself() throws Exception {
-        assertThat(idsFromGdal("-where", "forecast_for > '2020-01-01T00:00:00Z'"))
-                .hasSize(GAUGES);
-        assertThat(idsFromGdal("-where", "forecast_for < '2020-01-01T00:00:00Z'"))
-                .isEmpty();
-    }
-
-    @Test
-    @KnownBug(value = "GDAL compares it as text, in its own spelling", failsWith = "Expected size: 2500 but was: 0")
-    void gdalFindsTheForecastsFromBeforeALaterTimeOfTheSameYear() throws Exception {
-        Instant soon = Instant.now().plusSeconds(600).truncatedTo(ChronoUnit.SECONDS);
-        String laterThatYear = soon.toString().substring(0, 4) + "-12-31T23:59:59Z";
-
-        assertThat(idsFromGdalAt("/ogc?at=" + soon, "-where", "forecast_for <= '" + laterThatYear + "'"))
-                .hasSize(GAUGES);
+    void gdalRefusesAFilterOnTheTimeOfTheForecastWhichItWouldGetWrong() {
+        assertThatThrownBy(() -> idsFromGdal("-where", "forecast_for <= '2099-12-31T23:59:59Z'"))
+                .hasMessageContaining("\"forecast_for\" not recognised");
     }
 
     @Test
     void gdalReadsEveryPageOfAForecast() throws Exception {
         Instant arrival = Instant.now().plusSeconds(1_800).truncatedTo(ChronoUnit.SECONDS);
-        String asGdalText =
-                arrival.toString().replace('-', '/').replace('T', ' ').replace("Z", "+00");
 
-        assertThat(idsFromGdalAt("/ogc?at=" + arrival, "-where", "forecast_for = '" + asGdalText + "'"))
-                .hasSize(GAUGES);
+        assertThat(idsFromGdalAt("/ogc?at=" + arrival)).hasSize(GAUGES);
     }
 
     @Test

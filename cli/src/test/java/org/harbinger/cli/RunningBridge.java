@@ -28,7 +28,7 @@ final class RunningBridge implements AutoCloseable {
     private final ExecutorService thread = Executors.newSingleThreadExecutor();
 
     RunningBridge(Mosquitto broker, boolean version5, Uploader uploader) throws IOException, InterruptedException {
-        this(broker, version5, uploader, MqttBridge.Undated.UNLESS_RETAINED, "");
+        this(broker, version5, uploader, MqttBridge.Undated.BY_ARRIVAL, "");
     }
 
     RunningBridge(Mosquitto broker, boolean version5, Uploader uploader, MqttBridge.Undated undated, String user)

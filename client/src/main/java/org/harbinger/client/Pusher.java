@@ -1,9 +1,11 @@
 package org.harbinger.client;
 
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.harbinger.api.Coverage;
@@ -13,6 +15,7 @@ import org.harbinger.client.transport.Line;
 import org.harbinger.wire.BulkReport;
 import org.harbinger.wire.Json;
 import org.harbinger.wire.PushLines;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -22,6 +25,8 @@ import tools.jackson.databind.node.ObjectNode;
  * {@code created} if it was its sensor's newest, and as {@code unchanged} if it was a repeat or came late. Readings may be sent in any
  * order and any number of times, so a call moves on from a slow server as a search does. If it fails, with a {@link Refusal}, some may
  * have been saved: send them all again.
+ *
+ * <p>Each pusher is a source of its own: its {@link #cover} vouches only for the readings that went through this very object.
  */
 public final class Pusher {
     /** A server keeps trying for this long. */
@@ -32,7 +37,8 @@ public final class Pusher {
 
     Pusher(Supplier<ClientLane> lanes, Map<String, String> headers) {
         this.lanes = lanes;
-        this.headers = headers;
+        this.headers = new HashMap<>(headers);
+        this.headers.put(PushLines.SOURCE_HEADER, UUID.randomUUID().toString());
     }
 
     /** Line n of the report is the n-th reading. A thousand in a call cost the cluster far less than a thousand calls. */
@@ -56,7 +62,9 @@ public final class Pusher {
         ObjectNode body = Json.MAPPER
                 .createObjectNode()
                 .put("since", Instant.ofEpochMilli(coverage.sinceMillis()).toString())
-                .put("through", Instant.ofEpochMilli(coverage.throughMillis()).toString());
+                .put("through", Instant.ofEpochMilli(coverage.throughMillis()).toString())
+                .put("loss", coverage.loss())
+                .put("lag_s", (coverage.lagMillis() + 999) / 1000);
         return post(
                 PushLines.COVERAGE_PATH,
                 Json.MAPPER.writeValueAsBytes(gateway.isEmpty() ? body : body.put("gateway", gateway)),
@@ -64,6 +72,26 @@ public final class Pusher {
                         .readTree(reply.body(), 0, reply.length())
                         .path("current")
                         .asBoolean());
+    }
+
+    /** Some of a gateway's sensors. A page may be empty although others follow. */
+    public record SensorIds(List<String> ids, @Nullable String nextCursor) {}
+
+    /**
+     * Lists the sensors that this source speaks for.
+     *
+     * @param gateway empty for the one that the key pushes for
+     * @param cursor null for the first page
+     */
+    public CompletableFuture<SensorIds> sensorIds(String gateway, @Nullable String cursor) {
+        ObjectNode body = Json.MAPPER.createObjectNode();
+        if (cursor != null) {
+            body.put("cursor", cursor);
+        }
+        return post(
+                PushLines.SENSORS_PATH,
+                Json.MAPPER.writeValueAsBytes(gateway.isEmpty() ? body : body.put("gateway", gateway)),
+                (reply, server, sentNanos) -> Json.MAPPER.readValue(reply.body(), 0, reply.length(), SensorIds.class));
     }
 
     /** The servers' Unix time, cut to whole seconds, for a sender that dates readings by its own clock. Servers up to 0.3.0 give none. */

@@ -22,7 +22,6 @@ import org.harbinger.server.ogc.OgcRoutes;
 import org.harbinger.server.routes.AccessRoutes;
 import org.harbinger.server.routes.CatalogRoutes;
 import org.harbinger.server.routes.ClusterRoutes;
-import org.harbinger.server.routes.CoverageRoute;
 import org.harbinger.server.routes.OverviewRoute;
 import org.harbinger.server.routes.QualityRoute;
 import org.harbinger.server.routes.ReadingsRoute;
@@ -31,6 +30,7 @@ import org.harbinger.server.routes.SearchRoute;
 import org.harbinger.server.routes.SensorRoutes;
 import org.harbinger.server.routes.ShapeBodies;
 import org.harbinger.server.routes.ShapeSearchRoute;
+import org.harbinger.server.routes.SourceRoutes;
 import org.harbinger.server.routes.StaticFiles;
 import org.harbinger.server.routes.StopNotice;
 import org.harbinger.server.routes.UpgradeRoute;
@@ -96,7 +96,7 @@ public final class ApiServer implements AutoCloseable {
         Gatekeeper gatekeeper = new Gatekeeper(node, standIn, origins);
         routes.add(new CreationRoute(node, gatekeeper, plan).route());
         routes.add(ReadingsRoute.of(node, gatekeeper::keyOfPush));
-        routes.add(CoverageRoute.of(node, gatekeeper::keyOfPush));
+        routes.addAll(new SourceRoutes(node, gatekeeper::keyOfPush).routes());
         watches = new WatchRoute(node, shapes, gatekeeper::permitWatch, WatchMetrics.register(node, metrics));
         routes.addAll(watches.routes());
 

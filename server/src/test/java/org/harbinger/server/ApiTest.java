@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -313,7 +314,19 @@ class ApiTest {
 
         String coverage = "/v1/readings/coverage";
         String times = "'since':'2020-01-01T00:00:00Z','through':'2021-01-01T00:00:00Z'";
-        Map<String, String> source = keyIn(ok("PUT", "/v1/keys/source", "{'push':'street'}"));
+        Map<String, String> source = new HashMap<>(keyIn(ok("PUT", "/v1/keys/source", "{'push':'street'}")));
+        assertThat(call(400, "POST", coverage, "{" + times + "}", source).toString())
+                .contains("Harbinger-Source");
+        source.put("Harbinger-Source", "mine");
+        List<String> own = new ArrayList<>();
+        for (String page = "{}"; !page.equals("{'cursor':null}"); ) {
+            JsonNode listed = call(200, "POST", "/v1/readings/sensors", page, source);
+            listed.path("ids").forEach(id -> own.add(id.asString()));
+            page = "{'cursor':" + listed.path("next_cursor") + "}";
+        }
+        assertThat(own).containsExactly("beating");
+        call(400, "POST", "/v1/readings/sensors", "{'gateway':'g'}", source);
+        call(400, "POST", coverage, "{'loss':2," + times + "}", source);
         assertThat(call(200, "POST", coverage, "{" + times + "}", source).toString())
                 .isEqualTo("{\"gateway\":\"street\",\"current\":false}");
         call(400, "POST", coverage, "{'gateway':'g'," + times + "}", source);
@@ -323,7 +336,9 @@ class ApiTest {
                 .isEqualTo("gateway");
         assertThat(refusal(400, "POST", coverage, "{'gateway':'street'," + times.replace("2020", "2022") + "}"))
                 .isEqualTo("since");
-        assertThat(refusal(400, "POST", coverage, "{'gateway':'street'," + times.replace("2021", "2099") + "}"))
+        assertThat(call(400, "POST", coverage, "{" + times.replace("2021", "2099") + "}", source)
+                        .path("parameter")
+                        .asString())
                 .isEqualTo("through");
 
         ok("PATCH", path, "{'heartbeat_s':0,'reach':'always','reads_per_day':0}");

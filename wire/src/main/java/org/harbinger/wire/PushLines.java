@@ -17,13 +17,22 @@ public final class PushLines {
     /** Where a source states its {@link org.harbinger.api.Coverage}. */
     public static final String COVERAGE_PATH = PATH + "/coverage";
 
+    /** Where a source finds the ids of its gateway's sensors. */
+    public static final String SENSORS_PATH = PATH + "/sensors";
+
+    /** Names the program that sends a push or a coverage. A coverage vouches only for the pushes that came under its name. */
+    public static final String SOURCE_HEADER = "harbinger-source";
+
     private static final List<String> FIELDS =
-            List.of("id", "value", "state", "out_of_service", "unknown", "taken_at", "as_of");
+            List.of("id", "value", "state", "out_of_service", "unknown", "taken_at", "taken_until", "as_of");
 
     private PushLines() {}
 
     public static PushedReading read(Fields fields) {
         PushedReading reading = readingIn(fields.allowOnly(FIELDS));
+        if (fields.has("taken_until")) {
+            reading = reading.takenUntil(fields.timeMillis("taken_until"));
+        }
         if (!fields.has("as_of")) {
             return reading;
         }
@@ -83,6 +92,11 @@ public final class PushLines {
                 json.writeStringProperty(
                         "taken_at",
                         Instant.ofEpochMilli(reading.takenAtMillis()).toString());
+                if (reading.takenUntilMillis() != 0) {
+                    json.writeStringProperty(
+                            "taken_until",
+                            Instant.ofEpochMilli(reading.takenUntilMillis()).toString());
+                }
                 if (reading.asOfMillis() != 0) {
                     json.writeStringProperty(
                             "as_of", Instant.ofEpochMilli(reading.asOfMillis()).toString());

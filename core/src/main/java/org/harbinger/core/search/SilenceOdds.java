@@ -1,9 +1,11 @@
 package org.harbinger.core.search;
 
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
-import java.util.function.Function;
 import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 import org.harbinger.api.Coverage;
 import org.harbinger.api.Range;
 import org.harbinger.api.SensorEstimate.Silence;
@@ -19,10 +21,14 @@ import org.jspecify.annotations.Nullable;
  * <p>It counts only while all of these hold. Otherwise the sensor is like any other. See journal/devices-that-send-changes.md.
  *
  * <ul>
- *   <li>Its source's {@link Coverage} reaches from before its last push to within 30 s of now.
+ *   <li>The {@link Coverage} of the program that sent its last push reaches from before that push to within 30 s of now.
+ *   <li>That source has brought some sensor's message within the kind's {@code max_age_s}.
  *   <li>It has {@link SensorTable#LISTENED}, which a move, a restore, a recovery or a deaf source takes away.
  *   <li>Its heartbeat is not overdue. One that is may be made up for by a read, once.
  * </ul>
+ *
+ * <p>A source can be connected and yet deaf, and only a message shows that it is not. So silence is evidence only up to the source's
+ * last message, and from there the forecast fades as it does after a reading.
  *
  * <p>{@link #follow} and {@link #deafGateways} belong to the table's writer, and the rest is for any thread.
  */
@@ -51,15 +57,27 @@ public final class SilenceOdds implements ShardSearch.Odds {
         float probabilityAfterReading(int slot, Range range, long ageMillis);
     }
 
-    private record Source(Coverage coverage, SourceHealth health) {}
+    /** What each program that pushes has stated. */
+    public interface Statements {
+        @Nullable
+        Coverage of(String gateway, int source);
+    }
+
+    /** {@code isQuiet} if its last message is too old to be evidence. */
+    private record Source(Coverage coverage, SourceHealth health, boolean isQuiet) {
+        /** Up to this time it has shown that it hears, and has handed over what it heard. */
+        long heardMillis() {
+            return Math.min(coverage.throughMillis(), health.lastPushMillis());
+        }
+    }
 
     private final SensorTable table;
     private final UplinkSchedules pushes;
     private final Models models;
-    /** By the table's number for each gateway. Null for one that is down or behind. */
-    private volatile @Nullable Source[] sources = new Source[0];
+    /** By {@link SourceHealth#keyOf}, without those that are down or behind. Neither map changes once it is here. */
+    private volatile Long2ObjectMap<Source> sources = Long2ObjectMaps.emptyMap();
 
-    private volatile SourceHealth[] healths = new SourceHealth[0];
+    private volatile Long2ObjectMap<SourceHealth> healths = Long2ObjectMaps.emptyMap();
     private long surveyedMillis;
 
     public SilenceOdds(SensorTable table, UplinkSchedules pushes, Models models) {
@@ -86,22 +104,26 @@ public final class SilenceOdds implements ShardSearch.Odds {
         return announces(table, pushes, slot, atMillis);
     }
 
-    /** Takes up what the gateways have stated. Call it about once a second. Returns whether it has surveyed their sensors too. */
-    public boolean follow(Function<String, @Nullable Coverage> stated, long nowMillis) {
+    /** Takes up what the sources have stated. Call it about once a second. Returns whether it has surveyed their sensors too. */
+    public boolean follow(Statements stated, long maxAgeMillis, long nowMillis) {
         if (!table.mayHave(SensorTable.LISTENED)) {
             return false;
         }
-        List<String> gateways = table.gatewayIds();
-        boolean surveys = healths.length != gateways.size() || Math.abs(nowMillis - surveyedMillis) >= SURVEY_MILLIS;
+        boolean surveys = Math.abs(nowMillis - surveyedMillis) >= SURVEY_MILLIS;
         if (surveys) {
             healths = SourceHealth.survey(table, pushes, nowMillis);
             surveyedMillis = nowMillis;
         }
-        @Nullable Source[] next = new Source[gateways.size()];
-        for (int gateway = 0; gateway < next.length; gateway++) {
-            Coverage coverage = stated.apply(gateways.get(gateway));
-            next[gateway] =
-                    coverage != null && isCurrent(coverage, nowMillis) ? new Source(coverage, healths[gateway]) : null;
+        List<String> gateways = table.gatewayIds();
+        Long2ObjectMap<Source> next = new Long2ObjectOpenHashMap<>();
+        for (Long2ObjectMap.Entry<SourceHealth> entry : healths.long2ObjectEntrySet()) {
+            SourceHealth health = entry.getValue();
+            Coverage coverage = stated.of(gateways.get(health.gateway()), health.source());
+            if (coverage != null && isCurrent(coverage, nowMillis)) {
+                next.put(
+                        entry.getLongKey(),
+                        new Source(coverage, health, nowMillis - health.lastPushMillis() > maxAgeMillis));
+            }
         }
         sources = next;
         return surveys;
@@ -109,47 +131,47 @@ public final class SilenceOdds implements ShardSearch.Odds {
 
     public static boolean isCurrent(Coverage coverage, long nowMillis) {
         long lagMillis = nowMillis - coverage.throughMillis();
-        return -EvidenceAge.SKEW_MILLIS <= lagMillis && lagMillis <= Coverage.LONGEST_LAG_MILLIS;
+        return -EvidenceAge.SKEW_MILLIS <= lagMillis && lagMillis <= Coverage.LONGEST_LAG_MILLIS + coverage.lagMillis();
     }
 
     /**
-     * The gateways that say they have missed nothing, though several heartbeats have fallen due since they last brought anything. What
-     * feeds them must be down. Call it just after a survey.
+     * The gateways with a source that says it has missed nothing, though several heartbeats have fallen due since it last brought anything. What
+     * feeds it must be down. Call it just after a survey.
      */
     public List<String> deafGateways() {
-        @Nullable Source[] known = sources;
-        int[] missed = new int[known.length];
+        Long2ObjectMap<Source> known = sources;
+        Long2IntOpenHashMap missed = new Long2IntOpenHashMap();
         for (int slot = 0; slot < table.slots(); slot++) {
             Source source = table.has(slot, SensorTable.LISTENED) && table.isLive(slot) ? sourceOf(slot, known) : null;
             if (source != null) {
                 long dueMillis = pushes.lastMillis(slot) + 1000L * table.heartbeatSeconds(slot);
                 if (source.health.lastPushMillis() < dueMillis
                         && dueMillis <= source.coverage.throughMillis() - TRANSIT_MILLIS) {
-                    missed[table.gateway(slot)]++;
+                    missed.addTo(SourceHealth.keyOf(table, pushes, slot), 1);
                 }
             }
         }
-        return IntStream.range(0, missed.length)
-                .filter(gateway -> healths[gateway].isDeafAfter(missed[gateway]))
-                .mapToObj(table.gatewayIds()::get)
+        return known.long2ObjectEntrySet().stream()
+                .filter(source -> source.getValue().health.isDeafAfter(missed.get(source.getLongKey())))
+                .map(source -> table.gatewayIds().get(source.getValue().health.gateway()))
+                .distinct()
+                .sorted()
                 .toList();
     }
 
-    private @Nullable Source sourceOf(int slot, @Nullable Source[] known) {
-        int gateway = table.gateway(slot);
-        return gateway < known.length ? known[gateway] : null;
+    private @Nullable Source sourceOf(int slot, Long2ObjectMap<Source> known) {
+        return known.get(SourceHealth.keyOf(table, pushes, slot));
     }
 
     /** For a sensor with a heartbeat. */
     public Silence silence(int slot, long nowMillis) {
-        // A shard that has never had a push has not looked its sources up.
-        return table.mayHave(SensorTable.LISTENED)
+        return table.has(slot, SensorTable.LISTENED) && pushes.source(slot) != 0
                 ? silence(slot, sourceOf(slot, sources), nowMillis)
                 : Silence.AWAITS_PUSH;
     }
 
     private Silence silence(int slot, @Nullable Source source, long nowMillis) {
-        if (source == null || !isCurrent(source.coverage, nowMillis)) {
+        if (source == null || source.isQuiet || !isCurrent(source.coverage, nowMillis)) {
             return Silence.SOURCE_UNHEARD;
         }
         if (!isCovered(slot, source)) {
@@ -187,16 +209,22 @@ public final class SilenceOdds implements ShardSearch.Odds {
     /** When to take its heartbeat for lost, which leaves time to read it before its silence stops counting. It may be past. */
     public long renewalMillis(int slot) {
         Source source = table.has(slot, SensorTable.LISTENED) ? sourceOf(slot, sources) : null;
-        return source != null && isCovered(slot, source)
+        return source != null && !source.isQuiet && isCovered(slot, source)
                 ? heartbeatMillis(slot) + graceMillis(1000L * table.heartbeatSeconds(slot)) / 2
                 : NEVER;
     }
 
     /** The share of a sensor's messages that are taken to be lost. */
     public float loss(int slot) {
-        SourceHealth[] known = healths;
-        int gateway = table.gateway(slot);
-        return (gateway < known.length ? known[gateway] : new SourceHealth()).loss(pushes.lostMessages(slot));
+        Source source = sourceOf(slot, sources);
+        return source != null
+                ? lossOf(slot, source)
+                : healths.getOrDefault(SourceHealth.keyOf(table, pushes, slot), new SourceHealth())
+                        .loss(pushes.lostMessages(slot), 0);
+    }
+
+    private float lossOf(int slot, Source source) {
+        return source.health.loss(pushes.lostMessages(slot), (float) source.coverage.loss());
     }
 
     @Override
@@ -215,7 +243,7 @@ public final class SilenceOdds implements ShardSearch.Odds {
     private void weighSilence(
             int[] slots, int from, int to, IntFunction<@Nullable Range> ranges, ForecastTime time, float[] out) {
         if (table.mayHave(SensorTable.LISTENED)) {
-            @Nullable Source[] known = sources;
+            Long2ObjectMap<Source> known = sources;
             for (int i = from; i < to; i++) {
                 int slot = slots[i];
                 Source source = table.has(slot, SensorTable.LISTENED) ? sourceOf(slot, known) : null;
@@ -231,24 +259,35 @@ public final class SilenceOdds implements ShardSearch.Odds {
     private float givenSilence(int slot, Source source, Range range, ForecastTime time, float chance) {
         boolean matched = range.contains(lastValue(slot));
         float crossed = matched ? 1 - chance : chance;
-        float unheard = unheardShare(slot, source, time.nowMillis());
-        float against =
-                time.isNow() ? discounted(crossed, unheard) : later(slot, range, time, matched, crossed, unheard);
+        float ageMillis = (float) Math.max(1, time.nowMillis() - models.lastReadMillis(slot));
+        long unheardMillis = Math.clamp(time.nowMillis() - source.heardMillis(), 0, (long) ageMillis);
+        float lost = lostShare(slot, source, ageMillis);
+        // A few seconds need no forecast of their own.
+        float against = time.isNow() && unheardMillis <= Coverage.LONGEST_LAG_MILLIS
+                ? discounted(crossed, lost + (1 - lost) * unheardMillis / ageMillis)
+                : later(slot, range, time, matched, crossed, lost, unheardMillis);
         against = Math.min(crossed, Math.max(against, LEAST_DOUBT));
         return matched ? 1 - against : against;
     }
 
     /**
-     * Silence says nothing of what is to come. The forecast's growth until then understates that once it has levelled off, and the
+     * Silence says nothing of the time since its source was last heard, or of what is to come. The forecast's growth until then understates that once it has levelled off, and the
      * same time after the last reading may have been a quieter hour, so the greater of the two counts.
      */
-    private float later(int slot, Range range, ForecastTime time, boolean matched, float crossedThen, float unheard) {
+    private float later(
+            int slot,
+            Range range,
+            ForecastTime time,
+            boolean matched,
+            float crossedThen,
+            float lost,
+            long unheardMillis) {
         float now = plain(slot, range, ForecastTime.now(time.nowMillis()));
-        float soon = models.probabilityAfterReading(slot, range, time.atMillis() - time.nowMillis());
+        float soon = models.probabilityAfterReading(slot, range, unheardMillis + time.atMillis() - time.nowMillis());
         float crossedNow = matched ? 1 - now : now;
         float toCome =
                 Math.max(matched ? 1 - soon : soon, (crossedThen - crossedNow) / Math.max(LEAST_DOUBT, 1 - crossedNow));
-        float already = discounted(crossedNow, unheard);
+        float already = discounted(crossedNow, lost);
         return already + (1 - already) * toCome;
     }
 
@@ -265,14 +304,12 @@ public final class SilenceOdds implements ShardSearch.Odds {
     }
 
     /**
-     * The share of the forecast's changes since a sensor's last reading that would not be known yet: the lost, and those after its source's
-     * coverage. In the forecast changes undo each other, which they do not in silence, so the lost count for more as time passes.
+     * The share of the forecast's changes since a sensor's last reading whose messages would have been lost. In the forecast changes undo
+     * each other, which they do not in silence, so the lost count for more as time passes.
      */
-    private float unheardShare(int slot, Source source, long nowMillis) {
-        float ageMillis = (float) Math.max(1, nowMillis - models.lastReadMillis(slot));
+    private float lostShare(int slot, Source source, float ageMillis) {
         float growth = 1 + MOST_GROWTH * ageMillis / (ageMillis + HALF_GROWN_MILLIS);
-        float lost = Math.min(1, growth * source.health.loss(pushes.lostMessages(slot)));
-        return lost + (1 - lost) * Math.clamp((float) (nowMillis - source.coverage.throughMillis()) / ageMillis, 0, 1);
+        return Math.min(1, growth * lossOf(slot, source));
     }
 
     private double lastValue(int slot) {

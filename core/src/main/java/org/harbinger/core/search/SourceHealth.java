@@ -1,11 +1,12 @@
 package org.harbinger.core.search;
 
-import java.util.stream.Stream;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import org.harbinger.core.table.LostMessages;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.core.table.UplinkSchedules;
 
-/** What the sensors with heartbeats that one gateway has in a shard show of it. Only {@link #survey} changes one, before it is shared. */
+/** What the sensors with heartbeats that one source has in a shard show of it. Only {@link #survey} changes one, before it is shared. */
 final class SourceHealth {
     /** A source of which nothing is known is taken to have lost one of this many messages, as a city's LoRaWAN does. */
     private static final float FIRST_MESSAGES = 4;
@@ -30,20 +31,29 @@ final class SourceHealth {
     private int overdue;
     private long lastPushMillis;
 
-    /** By the table's number for each gateway. Writer thread only. */
-    static SourceHealth[] survey(SensorTable table, UplinkSchedules pushes, long nowMillis) {
-        SourceHealth[] sources = Stream.generate(SourceHealth::new)
-                .limit(table.gatewayIds().size())
-                .toArray(SourceHealth[]::new);
+    private int gateway;
+    private int source;
+
+    /** Tells apart the programs that push, of which a gateway may have several. */
+    static long keyOf(SensorTable table, UplinkSchedules pushes, int slot) {
+        return (long) table.gateway(slot) << Integer.SIZE | Integer.toUnsignedLong(pushes.source(slot));
+    }
+
+    /** By {@link #keyOf}. Writer thread only. */
+    static Long2ObjectMap<SourceHealth> survey(SensorTable table, UplinkSchedules pushes, long nowMillis) {
+        Long2ObjectMap<SourceHealth> sources = new Long2ObjectOpenHashMap<>();
         for (int slot = 0; slot < table.slots(); slot++) {
             if (table.heartbeatSeconds(slot) > 0 && table.isLive(slot)) {
-                sources[table.gateway(slot)].add(table, pushes, slot, nowMillis);
+                sources.computeIfAbsent(keyOf(table, pushes, slot), _ -> new SourceHealth())
+                        .add(table, pushes, slot, nowMillis);
             }
         }
         return sources;
     }
 
     private void add(SensorTable table, UplinkSchedules pushes, int slot, long nowMillis) {
+        gateway = table.gateway(slot);
+        source = pushes.source(slot);
         LostMessages own = pushes.lostMessages(slot);
         heartbeats += own.heartbeats();
         missed += own.missed();
@@ -58,6 +68,14 @@ final class SourceHealth {
         }
     }
 
+    int gateway() {
+        return gateway;
+    }
+
+    int source() {
+        return source;
+    }
+
     long lastPushMillis() {
         return lastPushMillis;
     }
@@ -65,9 +83,11 @@ final class SourceHealth {
     /**
      * The share of a sensor's changes that go unheard. Heartbeats show the radio's loss. Unannounced changes also show a device that does
      * not do as it was registered, and those that are overdue now show a source that has only just got worse.
+     *
+     * @param counted the loss that the source has seen in its devices' counters
      */
-    float loss(LostMessages own) {
-        float radio = Math.max(radioLoss(), overdue / (recent + FIRST_MESSAGES));
+    float loss(LostMessages own, float counted) {
+        float radio = Math.max(Math.max(radioLoss(), counted), overdue / (recent + FIRST_MESSAGES));
         float unheard = (float) unannounced / ((float) changes + FIRST_MESSAGES);
         return Math.max(
                 LEAST_LOSS,

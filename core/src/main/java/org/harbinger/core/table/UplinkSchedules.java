@@ -50,9 +50,13 @@ public final class UplinkSchedules {
     private final NarrowColumn asOfs;
     private final NarrowColumn secondsTaken;
     private final NarrowColumn losses;
+    private final NarrowColumn sources;
+    private final NarrowColumn untils;
 
     public UplinkSchedules(int expectedSlots) {
         this(
+                new NarrowColumn(expectedSlots),
+                new NarrowColumn(expectedSlots),
                 new NarrowColumn(expectedSlots),
                 new NarrowColumn(expectedSlots),
                 new NarrowColumn(expectedSlots),
@@ -67,7 +71,11 @@ public final class UplinkSchedules {
             NarrowColumn trusts,
             NarrowColumn asOfs,
             NarrowColumn secondsTaken,
-            NarrowColumn losses) {
+            NarrowColumn losses,
+            NarrowColumn sources,
+            NarrowColumn untils) {
+        this.sources = sources;
+        this.untils = untils;
         this.losses = losses;
         this.lasts = lasts;
         this.periods = periods;
@@ -102,6 +110,24 @@ public final class UplinkSchedules {
 
     public void setLostMessages(int slot, LostMessages lost) {
         losses.set(slot, Integer.toUnsignedLong(lost.packed()));
+    }
+
+    /** The number of the program that sent the last push of a sensor with a heartbeat, or 0. It must be set apart from the schedule. */
+    public int source(int slot) {
+        return (int) sources.get(slot);
+    }
+
+    public void setSource(int slot, int source) {
+        sources.set(slot, Integer.toUnsignedLong(source));
+    }
+
+    /** The latest time at which a push of uncertain time may have been taken, or 0. It must be set apart from the schedule. */
+    public long untilMillis(int slot) {
+        return untils.get(slot);
+    }
+
+    public void setUntilMillis(int slot, long millis) {
+        untils.set(slot, millis);
     }
 
     public long lastMillis(int slot) {
@@ -197,6 +223,13 @@ public final class UplinkSchedules {
     /** A copy that later writes to this do not change. */
     public UplinkSchedules copy() {
         return new UplinkSchedules(
-                lasts.copy(), periods.copy(), trusts.copy(), asOfs.copy(), secondsTaken.copy(), losses.copy());
+                lasts.copy(),
+                periods.copy(),
+                trusts.copy(),
+                asOfs.copy(),
+                secondsTaken.copy(),
+                losses.copy(),
+                sources.copy(),
+                untils.copy());
     }
 }

@@ -5,16 +5,18 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletionException;
+import org.harbinger.api.Coverage;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.StationCounts;
 import org.harbinger.api.StationCounts.Count;
+import org.harbinger.client.Pusher;
+import org.harbinger.gateway.push.CoverageStatements;
 import org.harbinger.gateway.push.Uploader;
 import org.harbinger.runtime.Clock;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,9 @@ public final class FeedFollower {
 
     private static final Duration FIRST_RETRY_PAUSE = Duration.ofSeconds(2);
 
+    /** So that a cluster with millions of other sensors does not hold up the counts. */
+    private static final int MOST_PAGES_AT_ONCE = 10;
+
     private record Links(
             URI status, URI information, @Nullable URI types) {}
 
@@ -37,7 +42,10 @@ public final class FeedFollower {
     private final @Nullable StationRegistrar registrar;
     private final String idPrefix;
     private final @Nullable Duration chosenTtl;
+    private final Pusher pusher;
+    private final String gateway;
     private final Uploader uploader;
+    private final CoverageStatements coverages;
     private final Clock clock;
     private final StationCounts counts;
     private final VehicleTypes types = new VehicleTypes();
@@ -62,10 +70,14 @@ public final class FeedFollower {
 
     private long recheckDueNanos;
     private boolean hasWorked;
+    private @Nullable String listingCursor;
+    private boolean hasListedAll;
 
     /**
      * @param registrar null to register nothing
      * @param chosenTtl takes the place of the one in {@code station_status}, unless it is null
+     * @param pusher the one that {@code uploader} saves through
+     * @param gateway empty for the one that the key pushes for
      */
     public FeedFollower(
             FeedClient client,
@@ -73,8 +85,13 @@ public final class FeedFollower {
             String idPrefix,
             StationCounts counts,
             @Nullable Duration chosenTtl,
+            Pusher pusher,
+            String gateway,
             Uploader uploader,
             Clock clock) {
+        this.pusher = pusher;
+        this.gateway = gateway;
+        this.coverages = new CoverageStatements(coverage -> pusher.cover(gateway, coverage), clock);
         this.client = client;
         this.registrar = registrar;
         this.idPrefix = idPrefix;
@@ -160,9 +177,10 @@ public final class FeedFollower {
         uploader.save(entries);
         hasWorked = true;
         long absenceMillis = readings.getFirst().absenceMillis();
-        if (registrar != null && absenceMillis > 0) {
-            doubtStationsThatLeftBeforeTheStart(registrar, absenceMillis);
+        if (absenceMillis > 0) {
+            doubtStationsThatLeftBeforeTheStart(absenceMillis);
         }
+        stateCoverage();
         return statusTtl.minusNanos(clock.monotonicNanos() - fetchedNanos);
     }
 
@@ -193,16 +211,35 @@ public final class FeedFollower {
         }
     }
 
-    private void doubtStationsThatLeftBeforeTheStart(StationRegistrar registrar, long absenceMillis)
-            throws InterruptedException {
+    /** Each copy states every station, so one that was not fetched leaves no break. A copy may be a ttl old when it is fetched. */
+    private void stateCoverage() {
+        long throughMillis = readings.getFirst().statedThroughMillis();
+        if (throughMillis > 0) {
+            coverages.accept(new Coverage(
+                    1, throughMillis, 0, Math.min(2 * statusTtl.toMillis(), Coverage.LONGEST_STATED_LAG_MILLIS)));
+        }
+    }
+
+    /** Goes through the gateway's sensors once in a process's life. */
+    private void doubtStationsThatLeftBeforeTheStart(long absenceMillis) throws InterruptedException {
         try {
-            Set<String> absent = new HashSet<>(registrar.moreOwnSensors(idPrefix));
-            if (!absent.isEmpty()) {
-                lastStations.forEach(id -> counts.chosen().forEach(count -> absent.remove(sensorOf(count, id))));
+            for (int pages = 0; pages < MOST_PAGES_AT_ONCE && !hasListedAll; pages++) {
+                Pusher.SensorIds page = pusher.sensorIds(gateway, listingCursor).join();
+                Set<String> absent = new TreeSet<>(page.ids());
+                absent.removeIf(
+                        id -> counts.chosen().stream().noneMatch(count -> id.startsWith(count.sensorOf(idPrefix))));
+                if (!absent.isEmpty()) {
+                    lastStations.forEach(id -> counts.chosen().stream()
+                            .map(count -> sensorOf(count, id))
+                            .filter(Objects::nonNull)
+                            .forEach(absent::remove));
+                }
+                uploader.save(absent.stream()
+                        .map(sensor -> StationReadings.doubt(sensor, sensor, absenceMillis))
+                        .toList());
+                listingCursor = page.nextCursor();
+                hasListedAll = listingCursor == null;
             }
-            uploader.save(absent.stream()
-                    .map(sensor -> StationReadings.doubt(sensor, sensor, absenceMillis))
-                    .toList());
         } catch (CompletionException failure) {
             carryOnAfter(failure);
         }

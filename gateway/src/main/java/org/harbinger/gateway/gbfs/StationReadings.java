@@ -70,6 +70,7 @@ final class StationReadings {
     private long misdatedMillis;
     private long lastUpdatedMillis;
     private long absenceMillis;
+    private long statedThroughMillis;
 
     /** The reports in the last copy that were later than its {@code last_updated}. */
     private Map<String, Long> reportsAfterUpdate = Map.of();
@@ -108,6 +109,7 @@ final class StationReadings {
         // A cache may serve an older copy after a newer one. Without last_updated, one that has lost its newest report
         // looks like that.
         boolean isDated = status.lastUpdatedMillis().isPresent();
+        statedThroughMillis = latestMillis;
         absenceMillis = isDated ? asOfMillis : nowMillis;
         List<Uploader.Entry> entries = new ArrayList<>();
         lastSent.entrySet().removeIf(sent -> {
@@ -166,6 +168,11 @@ final class StationReadings {
     /** A time after the last line of any station that the last usable copy lacks, or 0 if there was no such copy. */
     long absenceMillis() {
         return absenceMillis;
+    }
+
+    /** When the last usable copy was made, or 0. */
+    long statedThroughMillis() {
+        return statedThroughMillis;
     }
 
     static Uploader.Entry doubt(String id, String sensor, long asOfMillis) {

@@ -40,9 +40,6 @@ public final class StationRegistrar {
 
     private static final int BATCH_SENSORS = 5_000;
 
-    /** So that a cluster with millions of other sensors does not hold up the counts. */
-    private static final int MOST_PAGES_AT_ONCE = 10;
-
     /** The sensors of each station that either file still has, by its last usable description. */
     private final Map<String, List<SensorDraft>> described = new HashMap<>();
 
@@ -50,9 +47,6 @@ public final class StationRegistrar {
     private final String gateway;
     private final String kind;
     private final StationCounts counts;
-
-    private @Nullable String listingCursor;
-    private boolean hasListedAll;
 
     /** {@code kind} is that of the sensors that count bikes. */
     public StationRegistrar(Operator operator, String gateway, String kind, StationCounts counts) {
@@ -93,28 +87,6 @@ public final class StationRegistrar {
                 problems.accept("Station " + id, "cannot be registered or changed: " + why.getMessage());
             }
         });
-    }
-
-    /**
-     * The next of this feed's sensors that the cluster has for this gateway. Each is given once in a process's life.
-     *
-     * @throws CompletionException if the cluster does not answer
-     */
-    List<String> moreOwnSensors(String idPrefix) {
-        List<String> ids = new ArrayList<>();
-        String cursor = listingCursor;
-        for (int pages = 0; pages < MOST_PAGES_AT_ONCE && !hasListedAll; pages++) {
-            SensorState.Page page =
-                    operator.listSensors(cursor, BATCH_SENSORS, false).join();
-            page.sensors().stream()
-                    .map(SensorState::sensor)
-                    .filter(sensor -> isOwn(sensor, idPrefix))
-                    .forEach(sensor -> ids.add(sensor.id()));
-            cursor = page.nextCursor();
-            hasListedAll = cursor == null;
-        }
-        listingCursor = cursor;
-        return ids;
     }
 
     private boolean isOwn(Sensor sensor, String idPrefix) {

@@ -44,30 +44,18 @@ final class ArrivalTimes {
     }
 
     /**
-     * If a time in whole seconds is that of the second in which the sensor's last message came with no time, a moment just after that one.
-     * It is empty for a repeat, and for a message that was held up.
+     * If a time in whole seconds is that of a second in which the sensor's last message may have come with no time, a moment just after that
+     * one's date. It is empty for a repeat, and for a message that was held up.
      */
     synchronized OptionalLong afterUndated(String sensor, long takenMillis, Message message) {
         Last last = recent.getOrDefault(sensor, NONE);
         return !last.hadTime
-                        && last.millis / 1000 * 1000 == takenMillis
+                        && takenMillis % 1000 == 0
+                        && last.millis / 1000 * 1000 <= takenMillis
+                        && takenMillis <= Math.max(last.millis, last.arrivedMillis)
                         && message.earliestMillis() < last.millis + PROMPT_MILLIS
                         && last.datedHash != Arrays.hashCode(message.body())
-                ? OptionalLong.of(last.millis + 1)
-                : OptionalLong.empty();
-    }
-
-    /**
-     * A message with no time was published between its date and its arrival. One that was taken in that span, and was held up, would replace
-     * it, although either may be the later. This then gives a time after both, at which to put the sensor in doubt.
-     */
-    synchronized OptionalLong doubtMillis(String sensor, long takenMillis, Message message) {
-        Last last = recent.getOrDefault(sensor, NONE);
-        return !last.hadTime
-                        && last.millis < takenMillis
-                        && takenMillis <= last.arrivedMillis
-                        && message.earliestMillis() >= last.millis + PROMPT_MILLIS
-                ? OptionalLong.of(last.arrivedMillis + 1)
+                ? OptionalLong.of(Math.max(takenMillis, last.millis + 1))
                 : OptionalLong.empty();
     }
 

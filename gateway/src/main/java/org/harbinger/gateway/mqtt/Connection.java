@@ -28,10 +28,13 @@ final class Connection extends SimpleChannelInboundHandler<Packet> {
     private final Subscription.Receiver receiver;
     private final Clock clock;
     private final Pings pings;
+    private final BrokerQueue queue = new BrokerQueue();
     private boolean accepted;
     private boolean ended;
     /** 0 until the broker has granted every subscription. */
     private long subscribedMillis;
+    /** The broker may have dropped messages until then. */
+    private long overflowMillis;
 
     Connection(Subscription subscription, Broker broker, Subscription.Receiver receiver, Clock clock) {
         this.subscription = subscription;
@@ -65,15 +68,22 @@ final class Connection extends SimpleChannelInboundHandler<Packet> {
             }
             case Packets.PUBREL ->
                 channel.writeAndFlush(Packets.acknowledgement(Packets.PUBCOMP, body.readUnsignedShort()));
-            case Packets.PINGRESP -> {
-                pings.answered();
-                if (0 < subscribedMillis && subscribedMillis <= pings.earliestMillis()) {
-                    receiver.heard(new Coverage(subscribedMillis, pings.earliestMillis()));
-                }
-            }
+            case Packets.PINGRESP -> pingAnswered();
             case Packets.DISCONNECT ->
                 throw new IOException("reason code " + (body.isReadable() ? body.readUnsignedByte() : 0));
             default -> throw new IOException("it does not speak MQTT");
+        }
+    }
+
+    private void pingAnswered() {
+        pings.answered();
+        BrokerQueue.State state = queue.answered(pings.acknowledged());
+        if (state == BrokerQueue.State.EMPTY_AFTER_OVERFLOW) {
+            overflowMillis = clock.wallMillis();
+        }
+        long sinceMillis = Math.max(subscribedMillis, overflowMillis);
+        if (state == BrokerQueue.State.EMPTY && 0 < subscribedMillis && sinceMillis <= pings.earliestMillis()) {
+            receiver.heard(new Coverage(sinceMillis, pings.earliestMillis()));
         }
     }
 
@@ -96,7 +106,7 @@ final class Connection extends SimpleChannelInboundHandler<Packet> {
     }
 
     private void tick(Channel channel) {
-        pings.sent(clock.wallMillis());
+        pings.sent(clock.wallMillis(), queue.acknowledged());
         channel.writeAndFlush(Packets.bare(Packets.PINGREQ));
         channel.config().setAutoRead(receiver.hasRoom());
     }
@@ -109,6 +119,7 @@ final class Connection extends SimpleChannelInboundHandler<Packet> {
         if (broker.version5() && !packet.cut()) {
             body.skipBytes(PacketDecoder.readLength(body));
         }
+        queue.received(qos > 0);
         return new Message(
                 topic,
                 packet.cut() ? null : ByteBufUtil.getBytes(body),
@@ -118,8 +129,9 @@ final class Connection extends SimpleChannelInboundHandler<Packet> {
                         ? null
                         : () -> {
                             if (channel.isActive()) {
-                                channel.writeAndFlush(
-                                        Packets.acknowledgement(qos == 1 ? Packets.PUBACK : Packets.PUBREC, packetId));
+                                channel.writeAndFlush(Packets.acknowledgement(
+                                                qos == 1 ? Packets.PUBACK : Packets.PUBREC, packetId))
+                                        .addListener(_ -> queue.noteAcknowledged());
                             }
                         });
     }

@@ -124,6 +124,16 @@ public enum MessageFormat {
         return millis;
     }
 
+    /** Null unless it is a LoRaWAN uplink. Both servers may leave out a count of 0. */
+    FrameLoss.@Nullable Frame frameOf(JsonNode message) {
+        if (this == JSON || !message.has(this == TTS ? "uplink_message" : "rxInfo")) {
+            return null;
+        }
+        return new FrameLoss.Frame(
+                JsonValues.id(message.at(this == TTS ? "/end_device_ids/dev_addr" : "/devAddr")),
+                message.at(this == TTS ? "/uplink_message/f_cnt" : "/fCnt").asLong(0));
+    }
+
     /** Null unless the message has a network server's time beside the radio gateway's. */
     UplinkTimes.@Nullable Uplink uplinkOf(JsonNode message) throws Unusable {
         OptionalLong receivedMillis =

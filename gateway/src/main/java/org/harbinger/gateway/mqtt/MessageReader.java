@@ -72,6 +72,7 @@ public final class MessageReader {
     }
 
     private final UplinkTimes uplinkTimes = new UplinkTimes();
+    private final FrameLoss frames = new FrameLoss();
     private final MessageFormat format;
     private final List<TopicPattern> topics;
     private final JsonPointer idPath;
@@ -95,6 +96,11 @@ public final class MessageReader {
     /** A sample's {@code as_of}. One that a late uplink may have to put in doubt needs one too. */
     long asOfMillis(Sample sample, long takenMillis) {
         return format == MessageFormat.CHIRPSTACK && !sample.isUnknown() ? Math.max(sample.asOfMillis, takenMillis) : 0;
+    }
+
+    /** The share of uplinks that the devices' frame counters show to have been lost. */
+    double frameLoss() {
+        return frames.share();
     }
 
     List<String> filters() {
@@ -128,6 +134,10 @@ public final class MessageReader {
             if (device.isEmpty()) {
                 throw new Unusable(
                         "has no id at " + idPath + "; check --format, give --id-path, or put {id} in --topic");
+            }
+            FrameLoss.Frame frame = format.frameOf(root);
+            if (frame != null && !message.retained()) {
+                frames.note(device, frame);
             }
             if (!format.mayHoldMeasurement(root, ports)) {
                 return List.of();

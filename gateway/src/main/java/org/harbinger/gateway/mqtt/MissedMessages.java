@@ -1,25 +1,38 @@
 package org.harbinger.gateway.mqtt;
 
-import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
+import java.util.SequencedMap;
+import org.harbinger.api.PushedReading;
 
 /**
- * Puts a sensor in doubt when the durable subscription brings a message with no time that the live one may have missed. It cannot be used,
- * but the value before it is over. If the live subscription did get it, its reading has a later date than the doubt. Thread-safe.
+ * Puts a sensor in doubt when the durable subscription brings a message with no time that no live one has surely dated. It cannot be used,
+ * but the value before it is over. All that is known of it is its place in the stream: it follows the sensor's message before it, and comes
+ * before the one behind it. So the doubt gets a span of time, and a later value in that span is marked as following it. Thread-safe.
  */
 final class MissedMessages {
-    /** About 20 MB. A sensor that is forgotten costs one more line. */
+    /** About 30 MB. A sensor that is forgotten costs one more line, or stays in doubt until a value follows the span. */
     private static final int MOST_SENSORS = 200_000;
 
-    /** The sensors for which the cluster needs no word of what came before the live connection. */
-    private final Set<String> settled = new HashSet<>();
+    /** As long as a session is kept. */
+    private static final long OLDEST_MILLIS = 7 * 86_400_000L;
 
+    /**
+     * @param valueMillis the time of the last value that was marked, or 0
+     * @param untilMillis the end of the last doubt's span, or 0
+     * @param isSettled whether the cluster needs no further word of what came before the live connection
+     */
+    private record Known(long valueMillis, long untilMillis, boolean isSettled) {}
+
+    private static final Known NOTHING = new Known(0, 0, false);
+
+    private final SequencedMap<String, Known> sensors = new LinkedHashMap<>();
     private OptionalLong liveSinceMillis = OptionalLong.empty();
 
     synchronized void liveBegan(long millis) {
         liveSinceMillis = OptionalLong.of(millis);
-        settled.clear();
+        sensors.replaceAll((_, known) -> new Known(known.valueMillis, known.untilMillis, false));
     }
 
     synchronized void liveEnded() {
@@ -28,19 +41,40 @@ final class MissedMessages {
 
     /** Call it for each such message that the live subscription gets. */
     synchronized void settle(String sensor) {
-        if (settled.size() == MOST_SENSORS) {
-            settled.clear();
-        }
-        settled.add(sensor);
+        Known known = sensors.getOrDefault(sensor, NOTHING);
+        remember(sensor, new Known(known.valueMillis, known.untilMillis, true));
     }
 
-    /** The latest time at which the live subscription can have missed it. Empty if the cluster need not be told. */
-    synchronized OptionalLong doubtMillis(String sensor, long nowMillis) {
-        if (liveSinceMillis.isEmpty()) {
-            return OptionalLong.of(nowMillis);
+    /**
+     * The doubt ends just before the live connection began, since that has dated anything later. Empty if the cluster need not be told.
+     *
+     * @param ageMillis how long before its sending the message says that it was measured
+     */
+    synchronized Optional<PushedReading> doubt(String sensor, long ageMillis, long nowMillis) {
+        Known known = sensors.getOrDefault(sensor, NOTHING);
+        if (liveSinceMillis.isPresent() && known.isSettled) {
+            return Optional.empty();
         }
-        boolean isSettled = settled.contains(sensor);
-        settle(sensor);
-        return isSettled ? OptionalLong.empty() : OptionalLong.of(liveSinceMillis.getAsLong() - 1);
+        long untilMillis = (liveSinceMillis.isPresent() ? liveSinceMillis.getAsLong() - 1 : nowMillis) - ageMillis;
+        long fromMillis = Math.min(untilMillis, Math.max(known.valueMillis + 1, nowMillis - OLDEST_MILLIS));
+        remember(sensor, new Known(known.valueMillis, Math.max(known.untilMillis, untilMillis), true));
+        return Optional.of(PushedReading.unknown(sensor, fromMillis).takenUntil(untilMillis));
+    }
+
+    /** Call it for each reading with a time of its own that the durable subscription brings. */
+    synchronized PushedReading afterDoubts(PushedReading dated) {
+        Known known = sensors.getOrDefault(dated.id(), NOTHING);
+        if (dated.takenAtMillis() > known.untilMillis) {
+            return dated;
+        }
+        remember(dated.id(), new Known(Math.max(known.valueMillis, dated.takenAtMillis()), known.untilMillis, false));
+        return dated.takenUntil(dated.takenAtMillis());
+    }
+
+    private void remember(String sensor, Known known) {
+        sensors.putLast(sensor, known);
+        if (sensors.size() > MOST_SENSORS) {
+            sensors.pollFirstEntry();
+        }
     }
 }

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
 import org.harbinger.api.Coverage;
+import org.harbinger.api.PushedReading;
 import org.harbinger.gateway.mqtt.MessageReader.Sample;
 import org.harbinger.gateway.mqtt.Subscription.Delivery;
 import org.harbinger.gateway.push.PushQueue;
@@ -17,18 +18,20 @@ import org.harbinger.runtime.Clock;
  * Pushes the readings in a broker's messages, and acknowledges each message only once they are saved or refused for good.
  *
  * <p>A message in a durable session may have waited at the broker for hours, and MQTT does not say for how long. So only messages with a
- * time of their own are taken from it. Those without one are taken from a second, live subscription, and dated by {@link Pings}.
+ * time of their own are taken from it. One without may also have waited at another broker, which leaves no trace. So those give readings
+ * only on the operator's word that nothing holds them up. They are then taken from a second, live subscription, and dated by {@link Pings}.
  * A message that speaks of a sensor's value and cannot be used leaves that sensor unchecked.
  */
 public final class MqttBridge implements AutoCloseable {
-    /** Which messages with no time give readings. */
+    /** What becomes of messages with no time. */
     public enum Undated {
-        /** None is expected, so there is no live subscription. */
-        NONE,
-        UNLESS_RETAINED,
-        /** Also those that are published with the retain flag, on the operator's word that no other broker replays them. */
-        EVEN_IF_RETAINED
+        REFUSED,
+        BY_ARRIVAL
     }
+
+    private static final String NO_TIME =
+            "has no time, so it may be of any age; put a time in it, or give --date-by-arrival if the"
+                    + " devices publish straight to this broker, and no other broker or program holds their messages on the way";
 
     private final MessageReader reader;
     private final MissedMessages missed = new MissedMessages();
@@ -50,7 +53,7 @@ public final class MqttBridge implements AutoCloseable {
         this.reader = reader;
         this.uploader = uploader;
         this.clock = clock;
-        this.queue = new PushQueue(uploader, coverages);
+        this.queue = new PushQueue(uploader, coverage -> coverages.accept(coverage.withLoss(reader.frameLoss())));
         this.arrivals = new ArrivalTimes(clock);
         // A broker sends its backlog before it confirms a subscription, so saving cannot wait for that.
         this.saver = Thread.ofPlatform().daemon().name("pushes").start(this::save);
@@ -62,13 +65,12 @@ public final class MqttBridge implements AutoCloseable {
      * @throws IOException if the broker turns it away
      */
     public void connect(Broker broker, String clientId, Undated undated) throws IOException, InterruptedException {
-        Hearing hearing = new Hearing(undated == Undated.NONE ? 1 : 2);
-        subscribe(new Subscription(broker, clientId, Delivery.DURABLE, reader.filters(), new Dated(hearing), clock));
-        if (undated != Undated.NONE) {
-            boolean keepsFlags = undated == Undated.UNLESS_RETAINED;
-            Delivery live = keepsFlags ? Delivery.LIVE_WITH_RETAIN_FLAGS : Delivery.LIVE;
+        Hearing hearing = new Hearing(undated == Undated.REFUSED ? 1 : 2);
+        subscribe(new Subscription(
+                broker, clientId, Delivery.DURABLE, reader.filters(), new Dated(hearing, undated), clock));
+        if (undated == Undated.BY_ARRIVAL) {
             subscribe(new Subscription(
-                    broker, clientId + "-live", live, reader.filters(), new Live(hearing, keepsFlags), clock));
+                    broker, clientId + "-live", Delivery.LIVE, reader.filters(), new Live(hearing), clock));
         }
     }
 
@@ -104,16 +106,18 @@ public final class MqttBridge implements AutoCloseable {
 
     private final class Dated implements Subscription.Receiver {
         private final Hearing hearing;
+        private final Undated undated;
         private boolean isSessionKept;
 
-        Dated(Hearing hearing) {
+        Dated(Hearing hearing, Undated undated) {
+            this.undated = undated;
             this.hearing = hearing;
         }
 
         @Override
         public void take(Message message) {
             // A session keeps what is published at QoS 1 or 2, so the retained copy of such a message is no news.
-            takeDated(message, hearing, isSessionKept && message.retained() && message.acknowledge() != null);
+            takeDated(message, hearing, undated, isSessionKept && message.retained() && message.acknowledge() != null);
         }
 
         @Override
@@ -145,17 +149,15 @@ public final class MqttBridge implements AutoCloseable {
 
     private final class Live implements Subscription.Receiver {
         private final Hearing hearing;
-        private final boolean keepsRetainFlags;
 
-        Live(Hearing hearing, boolean keepsRetainFlags) {
+        Live(Hearing hearing) {
             this.hearing = hearing;
-            this.keepsRetainFlags = keepsRetainFlags;
         }
 
         @Override
         public void take(Message message) {
-            // Otherwise the flag marks a copy that the broker sends at each connection. The durable one judges that.
-            if (keepsRetainFlags || !message.retained()) {
+            // The flag marks a copy that the broker sends at each connection. The durable one judges that.
+            if (!message.retained()) {
                 takeUndated(message);
             }
         }
@@ -177,20 +179,23 @@ public final class MqttBridge implements AutoCloseable {
         }
     }
 
-    private void takeDated(Message message, Hearing hearing, boolean isKnownCopy) {
+    private void takeDated(Message message, Hearing hearing, Undated undated, boolean isKnownCopy) {
         String origin = message.origin();
         List<Uploader.Entry> entries = new ArrayList<>(1);
         for (Sample sample : reader.read(message, problem -> uploader.refuse(origin, problem))) {
             if (sample.sentMillis().isPresent()) {
-                entries.add(entryOf(sample, sample.sentMillis().getAsLong(), origin));
+                PushedReading reading = readingOf(sample, sample.sentMillis().getAsLong());
+                entries.add(new Uploader.Entry(message.retained() ? reading : missed.afterDoubts(reading), origin));
                 if (!message.retained() && entries.size() == 1) {
                     hearing.noteDelay(
                             message.earliestMillis() - sample.sentMillis().getAsLong());
                 }
             } else if (!isKnownCopy) {
-                missed.doubtMillis(sample.sensor(), clock.wallMillis())
-                        .ifPresent(millis -> entries.add(
-                                entryOf(Sample.unknown(sample.sensor()), millis - sample.ageMillis(), origin)));
+                if (undated == Undated.REFUSED && !sample.isUnknown()) {
+                    uploader.refuse(origin, NO_TIME);
+                }
+                missed.doubt(sample.sensor(), sample.ageMillis(), clock.wallMillis())
+                        .ifPresent(doubt -> entries.add(new Uploader.Entry(doubt, origin)));
             }
         }
         if (message.acknowledge() == null) {
@@ -205,37 +210,28 @@ public final class MqttBridge implements AutoCloseable {
         for (Sample sample : reader.read(message, _ -> {})) {
             if (sample.sentMillis().isPresent()) {
                 long takenMillis = sample.sentMillis().getAsLong() - sample.ageMillis();
-                if (!message.retained() && sample.ageMillis() == 0 && !sample.isUnknown()) {
+                if (sample.ageMillis() == 0 && !sample.isUnknown()) {
                     // By its own time, the durable subscription's copy loses to the message before it.
                     arrivals.afterUndated(sample.sensor(), takenMillis, message)
                             .ifPresent(millis -> queue.add(new Uploader.Entry(
                                     sample.takenAt(Math.min(millis, takenMillis + 999))
+                                            .takenUntil(millis)
                                             .asOf(millis),
                                     message.origin())));
                 }
-                arrivals.doubtMillis(sample.sensor(), takenMillis, message)
-                        .ifPresent(millis ->
-                                queue.add(entryOf(Sample.unknown(sample.sensor()), millis, message.origin())));
                 arrivals.noteDated(sample.sensor(), takenMillis, message);
             } else {
-                if (message.retained() && !sample.isUnknown()) {
-                    uploader.refuse(
-                            message.origin(),
-                            "is retained and has no time, so it may be of any age; if no other broker forwards to this one,"
-                                    + " --trust-retained takes those that are published while the bridge is connected");
-                }
-                queue.add(entryOf(
-                        message.retained() ? Sample.unknown(sample.sensor()) : sample,
-                        arrivals.dateMillis(sample.sensor(), message),
-                        message.origin()));
+                long sentMillis = arrivals.dateMillis(sample.sensor(), message);
+                long untilMillis = Math.max(sentMillis, clock.wallMillis()) - sample.ageMillis();
+                queue.add(new Uploader.Entry(readingOf(sample, sentMillis).takenUntil(untilMillis), message.origin()));
                 missed.settle(sample.sensor());
             }
         }
     }
 
-    private Uploader.Entry entryOf(Sample sample, long sentMillis, String origin) {
+    private PushedReading readingOf(Sample sample, long sentMillis) {
         long takenMillis = sentMillis - sample.ageMillis();
-        return new Uploader.Entry(sample.takenAt(takenMillis).asOf(reader.asOfMillis(sample, takenMillis)), origin);
+        return sample.takenAt(takenMillis).asOf(reader.asOfMillis(sample, takenMillis));
     }
 
     @Override

@@ -22,8 +22,6 @@ final class Packets {
 
     private static final int SESSION_EXPIRY_INTERVAL = 0x11;
     private static final int RECEIVE_MAXIMUM = 0x21;
-    private static final int RETAIN_AS_PUBLISHED = 0x08;
-    private static final int FROM_A_BROKER = 0x80;
 
     /** A broker counts its own pauses against this, and then hangs up with the messages that came meanwhile. */
     private static final int KEEP_ALIVE_SECONDS = 60;
@@ -35,12 +33,11 @@ final class Packets {
 
     private Packets() {}
 
-    /** MQTT 3.1.1 has no way to ask for {@code keepsRetainFlags}. Mosquitto and others do it for a client that says that it is a broker. */
-    static ByteBuf connect(Broker broker, String clientId, boolean durable, boolean keepsRetainFlags) {
+    static ByteBuf connect(Broker broker, String clientId, boolean durable) {
         boolean login = !broker.user().isEmpty();
         ByteBuf body = Unpooled.buffer();
         writeText(body, "MQTT");
-        body.writeByte(broker.version5() ? 5 : 4 | (keepsRetainFlags ? FROM_A_BROKER : 0))
+        body.writeByte(broker.version5() ? 5 : 4)
                 .writeByte((login ? 0xc0 : 0) | (durable ? 0 : 2))
                 .writeShort(KEEP_ALIVE_SECONDS);
         if (broker.version5()) {
@@ -59,14 +56,13 @@ final class Packets {
         return packet(CONNECT << 4, body);
     }
 
-    static ByteBuf subscribe(boolean version5, int packetId, String filter, int qos, boolean keepsRetainFlags) {
+    static ByteBuf subscribe(boolean version5, int packetId, String filter, int qos) {
         ByteBuf body = Unpooled.buffer().writeShort(packetId);
         if (version5) {
             body.writeByte(0); // No properties.
         }
         writeText(body, filter);
-        return packet(
-                (SUBSCRIBE << 4) | 2, body.writeByte(qos | (version5 && keepsRetainFlags ? RETAIN_AS_PUBLISHED : 0)));
+        return packet((SUBSCRIBE << 4) | 2, body.writeByte(qos));
     }
 
     static ByteBuf acknowledgement(int type, int packetId) {

@@ -14,29 +14,38 @@ final class Pings {
 
     static final long PERIOD_MILLIS = 1_000;
 
-    private record Ping(long number, long sentMillis) {}
+    private record Ping(long number, long sentMillis, long acknowledged) {}
 
     private final ArrayDeque<Ping> open = new ArrayDeque<>();
     private long sent;
     private long answered;
     private long earliestMillis;
+    private long acknowledged;
 
     Pings(long connectingMillis) {
         earliestMillis = connectingMillis;
     }
 
-    void sent(long wallMillis) {
+    /** {@code acknowledgedSoFar} counts the acknowledgements that went out before it. */
+    void sent(long wallMillis, long acknowledgedSoFar) {
         sent++;
         if (open.size() < MOST_TIMED) {
-            open.add(new Ping(sent, wallMillis));
+            open.add(new Ping(sent, wallMillis, acknowledgedSoFar));
         }
     }
 
     void answered() {
         answered++;
         if (!open.isEmpty() && open.getFirst().number <= answered) {
-            earliestMillis = open.remove().sentMillis;
+            Ping ping = open.remove();
+            earliestMillis = ping.sentMillis;
+            acknowledged = ping.acknowledged;
         }
+    }
+
+    /** How many acknowledgements the broker had surely seen when it last answered. */
+    long acknowledged() {
+        return acknowledged;
     }
 
     /** When a message that arrives now left the broker, at the earliest. */

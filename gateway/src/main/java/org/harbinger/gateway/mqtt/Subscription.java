@@ -36,9 +36,7 @@ final class Subscription implements AutoCloseable {
         /** It keeps each until it is acknowledged, through restarts of the bridge. */
         DURABLE,
         /** It drops them, so whatever it sends has just been published. */
-        LIVE,
-        /** The same, and it leaves the retain flag on. Another broker that forwards to it publishes such messages again at each connection. */
-        LIVE_WITH_RETAIN_FLAGS
+        LIVE
     }
 
     /**
@@ -68,7 +66,7 @@ final class Subscription implements AutoCloseable {
         /** The broker has accepted a connection. None of its messages has an earlier {@link Message#earliestMillis} than this. */
         default void began(long millis) {}
 
-        /** The broker has answered a ping, and has had every subscription all this time. */
+        /** The broker has had every subscription all this time, and has sent all that it got in it. */
         default void heard(Coverage coverage) {}
 
         /** There is no connection. */
@@ -78,7 +76,6 @@ final class Subscription implements AutoCloseable {
     private final Broker broker;
     private final String clientId;
     private final boolean durable;
-    private final boolean keepsRetainFlags;
     private final List<String> filters;
     private final Receiver receiver;
     private final Clock clock;
@@ -96,7 +93,6 @@ final class Subscription implements AutoCloseable {
         this.broker = broker;
         this.clientId = clientId;
         this.durable = delivery == Delivery.DURABLE;
-        this.keepsRetainFlags = delivery == Delivery.LIVE_WITH_RETAIN_FLAGS;
         this.purpose = durable ? Purpose.SUBSCRIBE : Purpose.ASK_WITH_OWN_ID;
         this.filters = filters;
         this.receiver = receiver;
@@ -141,15 +137,12 @@ final class Subscription implements AutoCloseable {
 
     ByteBuf greeting() {
         return switch (purpose) {
-            case ASK_WITH_OWN_ID -> Packets.connect(broker, clientId, true, false);
+            case ASK_WITH_OWN_ID -> Packets.connect(broker, clientId, true);
             // Every broker must take 23 letters and digits.
             case ASK_WITH_NEW_ID ->
                 Packets.connect(
-                        broker,
-                        "harbinger" + HexFormat.of().toHexDigits(new SecureRandom().nextLong(), 14),
-                        true,
-                        false);
-            case SUBSCRIBE -> Packets.connect(broker, clientId, durable, keepsRetainFlags);
+                        broker, "harbinger" + HexFormat.of().toHexDigits(new SecureRandom().nextLong(), 14), true);
+            case SUBSCRIBE -> Packets.connect(broker, clientId, durable);
         };
     }
 
@@ -161,7 +154,7 @@ final class Subscription implements AutoCloseable {
         if (sessionPresent && purpose == Purpose.ASK_WITH_NEW_ID) {
             String why =
                     "it gives all of a login's connections one client id, and messages with no time need a second connection;"
-                            + " if each message has a time, give --time-path, or else have the broker keep client ids";
+                            + " if each message has a time, leave out --date-by-arrival, or else have the broker keep client ids";
             if (!fail(why)) {
                 LOG.warn(
                         "Messages with no time give no readings until a restart, since {} has changed: {}",
@@ -200,8 +193,7 @@ final class Subscription implements AutoCloseable {
     }
 
     private void subscribe(Channel channel, int index) {
-        channel.writeAndFlush(
-                Packets.subscribe(broker.version5(), index + 1, filters.get(index), durable ? 1 : 0, keepsRetainFlags));
+        channel.writeAndFlush(Packets.subscribe(broker.version5(), index + 1, filters.get(index), durable ? 1 : 0));
     }
 
     void answered(Channel channel, int packetId, int code) {
@@ -236,13 +228,6 @@ final class Subscription implements AutoCloseable {
         }
         if (purpose == Purpose.ASK_WITH_NEW_ID && why.needsOperator()) {
             connectTo(Purpose.SUBSCRIBE); // It tells our ids apart, since it has just taken the other.
-            return;
-        }
-        boolean refusesFlags = purpose == Purpose.SUBSCRIBE && keepsRetainFlags && !broker.version5() && !wasAccepted;
-        if (refusesFlags
-                && fail(
-                        "it cannot show over MQTT 3.1.1 which messages are retained, and so may be old; use --mqtt-version 5,"
-                                + " or give --time-path, or give --trust-retained if no other broker forwards to it")) {
             return;
         }
         if (why.needsOperator() && fail(why.text())) {

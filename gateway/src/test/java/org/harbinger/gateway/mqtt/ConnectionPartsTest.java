@@ -8,14 +8,13 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
-import java.util.OptionalLong;
+import java.util.Optional;
+import org.harbinger.api.PushedReading;
 import org.harbinger.gateway.SetClock;
 import org.harbinger.gateway.TlsFiles;
 import org.harbinger.gateway.mqtt.PacketDecoder.Packet;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 @Tag("fast")
 class ConnectionPartsTest {
@@ -61,7 +60,7 @@ class ConnectionPartsTest {
         Pings pings = new Pings(clock.wallMillis());
         for (int second = 0; second < 80; second++) {
             clock.advance(1000);
-            pings.sent(clock.wallMillis());
+            pings.sent(clock.wallMillis(), 0);
         }
         pings.answered();
         Message message = new Message("a", new byte[0], false, pings.earliestMillis(), null);
@@ -75,7 +74,7 @@ class ConnectionPartsTest {
     void aPausedBrokerKeepsTheConnectionForAsLongAsWeDo() {
         Broker broker = new Broker(URI.create("mqtt://localhost"), "", "", TlsFiles.NONE, true);
 
-        int keepAliveSeconds = Packets.connect(broker, "b", false, false).getUnsignedShort(10);
+        int keepAliveSeconds = Packets.connect(broker, "b", false).getUnsignedShort(10);
 
         assertThat(keepAliveSeconds).isBetween(Connection.SILENCE_SECONDS, 300);
     }
@@ -83,45 +82,46 @@ class ConnectionPartsTest {
     @Test
     void aMessageThatStalledBetweenTwoPingsIsNotDatedLate() {
         Pings pings = new Pings(0);
-        pings.sent(1_000);
+        pings.sent(1_000, 0);
         pings.answered();
         long publishedMillis = 1_100;
 
         assertThat(pings.earliestMillis()).isLessThanOrEqualTo(publishedMillis);
     }
 
-    @ParameterizedTest
-    @CsvSource({"300, 3000, true", "0, 3000, false", "801, 3000, false", "300, 1000, false"})
-    void aHeldUpMessageFromWhileAnUndatedOneWasOnItsWayLeavesADoubt(long taken, long published, boolean doubts) {
-        SetClock clock = new SetClock();
-        ArrivalTimes times = new ArrivalTimes(clock);
-        long start = clock.wallMillis();
-        clock.advance(800);
-        times.dateMillis("a", new Message("a", new byte[0], false, start, null));
-        clock.advance(60_000);
-        times.dateMillis("b", new Message("b", new byte[0], false, clock.wallMillis(), null));
-
-        Message dated = new Message("a", new byte[0], false, start + published, null);
-
-        assertThat(times.doubtMillis("a", start + taken, dated))
-                .isEqualTo(doubts ? OptionalLong.of(start + 801) : OptionalLong.empty());
-    }
-
     @Test
-    void aMessageThatTheLiveConnectionMayHaveMissedIsDoubtedAsOfThatTime() {
+    void aMessageThatTheLiveConnectionMayHaveMissedIsDoubtedUpToThatTime() {
         MissedMessages missed = new MissedMessages();
-        assertThat(missed.doubtMillis("a", 500)).hasValue(500);
+        assertThat(doubtMillis(missed, "a", 500)).hasValue(500L);
 
         missed.liveBegan(1_000);
         missed.settle("heard");
-        assertThat(missed.doubtMillis("a", 5_000)).hasValue(999);
-        assertThat(missed.doubtMillis("a", 6_000)).isEmpty();
-        assertThat(missed.doubtMillis("heard", 6_000)).isEmpty();
+        assertThat(doubtMillis(missed, "a", 5_000)).hasValue(999L);
+        assertThat(doubtMillis(missed, "a", 6_000)).isEmpty();
+        assertThat(doubtMillis(missed, "heard", 6_000)).isEmpty();
 
         missed.liveEnded();
-        assertThat(missed.doubtMillis("heard", 7_000)).hasValue(7_000);
+        assertThat(doubtMillis(missed, "heard", 7_000)).hasValue(7_000L);
         missed.liveBegan(8_000);
-        assertThat(missed.doubtMillis("heard", 9_000)).hasValue(7_999);
+        assertThat(doubtMillis(missed, "heard", 9_000)).hasValue(7_999L);
+    }
+
+    @Test
+    void aSecondDoubtInABacklogFollowsTheValueThatEndedTheFirst() {
+        MissedMessages missed = new MissedMessages();
+        missed.liveBegan(1_000);
+        assertThat(missed.doubt("a", 0, 5_000)).isPresent();
+        assertThat(missed.afterDoubts(PushedReading.of("a", 7, 600)).takenUntilMillis())
+                .isEqualTo(600);
+
+        assertThat(missed.doubt("a", 0, 5_000))
+                .contains(PushedReading.unknown("a", 601).takenUntil(999));
+        assertThat(missed.afterDoubts(PushedReading.of("a", 7, 1_000)).takenUntilMillis())
+                .isZero();
+    }
+
+    private static Optional<Long> doubtMillis(MissedMessages missed, String sensor, long nowMillis) {
+        return missed.doubt(sensor, 0, nowMillis).map(PushedReading::takenUntilMillis);
     }
 
     @Test

@@ -389,7 +389,7 @@ class MessageReaderTest {
         assertThat(Stream.of("a", "a", "b").map(dateOf)).containsExactly(start, start + 1, start);
         clock.advance(3_600_000);
         assertThat(dateOf.apply("a")).isEqualTo(start + 2);
-        pings.sent(clock.wallMillis());
+        pings.sent(clock.wallMillis(), 0);
         pings.answered();
         assertThat(dateOf.apply("a")).isEqualTo(clock.wallMillis());
     }

@@ -21,7 +21,6 @@ import org.harbinger.gateway.ReplyFormat;
 import org.harbinger.gateway.SetClock;
 import org.harbinger.gateway.TlsFiles;
 import org.harbinger.gateway.push.Uploader;
-import org.harbinger.knownbugs.KnownBug;
 import org.harbinger.wire.BulkReport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -52,7 +51,7 @@ class MqttBridgeTest {
         Broker broker =
                 new Broker(URI.create("mqtt://127.0.0.1:" + listener.getLocalPort()), "", "", TlsFiles.NONE, true);
         connecting = new FutureTask<>(() -> {
-            bridge.connect(broker, "bridge", MqttBridge.Undated.NONE);
+            bridge.connect(broker, "bridge", MqttBridge.Undated.REFUSED);
             return true;
         });
         Thread.startVirtualThread(connecting);
@@ -142,19 +141,21 @@ class MqttBridgeTest {
     void theDoubtOfAMessageWithAnAgeIsAsOld() throws Exception {
         send(0x30, "\0\1a\0" + "{\"value\": 7, \"age\": 30}");
 
-        assertThat(pushed.take()).isEqualTo(PushedReading.unknown("a", SetClock.START_MILLIS - 30_000));
+        PushedReading doubt = pushed.take();
+        assertThat(doubt.isUnknown()).isTrue();
+        assertThat(doubt.takenUntilMillis()).isEqualTo(SetClock.START_MILLIS - 30_000);
     }
 
     @Test
-    @KnownBug(
-            value = "The doubt is dated by its arrival: journal/checking-the-connectors-and-files.md",
-            failsWith = "to be less than or equal to")
     void aValueInABacklogEndsTheDoubtOfAnUndatedMessageBeforeIt() throws Exception {
         send(0x30, "\0\1a\0" + "offline");
         send(0x30, "\0\1a\0" + "{\"value\": 7, \"time\": 1799999940}");
 
         PushedReading first = pushed.take();
         assertThat(first.isUnknown() ? first.takenAtMillis() : 0).isLessThanOrEqualTo(SetClock.START_MILLIS - 60_000);
+        assertThat(pushed.take())
+                .isEqualTo(PushedReading.of("a", 7, SetClock.START_MILLIS - 60_000)
+                        .takenUntil(SetClock.START_MILLIS - 60_000));
     }
 
     private void reconnect(int sessionPresent) throws IOException {

@@ -166,9 +166,9 @@ public final class Directory implements Registry {
     }
 
     @Override
-    public CompletableFuture<BulkResult> push(List<PushedReading> readings, String gateway) {
+    public CompletableFuture<BulkResult> push(List<PushedReading> readings, String gateway, String source) {
         return metadata.serve(deadline -> deadline.retry(() -> CompletableFuture.completedFuture(sureMillis()))
-                .thenCompose(_ -> pushes.push(readings, gateway, clock.middleMillis(), deadline)));
+                .thenCompose(_ -> pushes.push(readings, gateway, source, clock.middleMillis(), deadline)));
     }
 
     @Override

@@ -30,6 +30,7 @@ import org.harbinger.index.metadata.ClosedParts;
 import org.harbinger.index.metadata.MetadataCache;
 import org.harbinger.index.metadata.Recoveries;
 import org.harbinger.index.metadata.Topology;
+import org.harbinger.index.shard.Sources;
 import org.harbinger.index.shard.wire.Push;
 import org.harbinger.index.shard.wire.PushFate;
 import org.harbinger.runtime.Clock;
@@ -113,7 +114,7 @@ final class PushWriter {
 
     /** As {@link Registry#push}. */
     CompletableFuture<BulkResult> push(
-            List<PushedReading> readings, String gateway, long nowMillis, RetryDeadline deadline) {
+            List<PushedReading> readings, String gateway, String source, long nowMillis, RetryDeadline deadline) {
         BulkRows.requireBatch(readings.size());
         List<Optional<Verdict>> early = readings.stream()
                 .map(reading -> refuseAtOnce(reading, nowMillis))
@@ -123,8 +124,13 @@ final class PushWriter {
         int[] sent = IntStream.range(0, readings.size())
                 .filter(i -> early.get(i).isEmpty() || (takesUnusable && isAhead(readings.get(i), nowMillis)))
                 .toArray();
+        Push sender = Push.newBuilder()
+                .setGateway(gateway)
+                .setSource(takesUnusable ? Sources.numberOf(source) : 0)
+                .build();
         List<Offer> pushes = IntStream.of(sent)
-                .mapToObj(i -> offerOf(readings.get(i), gateway, nowMillis))
+                .mapToObj(i -> offerOf(
+                        takesUnusable ? readings.get(i) : readings.get(i).takenUntil(0), sender, nowMillis))
                 .toList();
         openRequests.incrementAndGet();
         return deadline.untilAll(pushes, UNSETTLED, open -> tryAll(open, deadline.arrival()))
@@ -157,15 +163,15 @@ final class PushWriter {
         return Math.max(reading.takenAtMillis(), reading.asOfMillis()) > nowMillis + EvidenceAge.SKEW_MILLIS;
     }
 
-    private static Offer offerOf(PushedReading reading, String gateway, long nowMillis) {
+    private static Offer offerOf(PushedReading reading, Push sender, long nowMillis) {
         if (!isAhead(reading, nowMillis)) {
-            return new Offer(pushOf(reading, gateway, nowMillis), reading.isBoolean());
+            return new Offer(pushOf(reading, sender, nowMillis), reading.isBoolean());
         }
         if (reading.takenAtMillis() <= nowMillis + EvidenceAge.SKEW_MILLIS) {
             return new Offer(
-                    pushOf(PushedReading.unknown(reading.id(), reading.takenAtMillis()), gateway, nowMillis), false);
+                    pushOf(PushedReading.unknown(reading.id(), reading.takenAtMillis()), sender, nowMillis), false);
         }
-        Push.Builder push = pushOf(reading, gateway, nowMillis).toBuilder()
+        Push.Builder push = pushOf(reading, sender, nowMillis).toBuilder()
                 .setMisdated(true)
                 .setUnknown(Double.isNaN(reading.value()) && !reading.isOutOfService())
                 .clearTakenAtMs()
@@ -174,15 +180,18 @@ final class PushWriter {
         return new Offer(push.build(), false);
     }
 
-    private static Push pushOf(PushedReading reading, String gateway, long nowMillis) {
-        Push.Builder push = Push.newBuilder()
+    private static Push pushOf(PushedReading reading, Push sender, long nowMillis) {
+        Push.Builder push = sender.toBuilder()
                 .setId(reading.id())
                 .setTakenAtMs(reading.takenAtMillis())
                 .setAheadMs((int) Math.max(0, reading.takenAtMillis() - nowMillis))
                 .setAsOfMs(reading.asOfMillis())
                 .setReopens(reading.reopens())
-                .setUnknown(reading.isUnknown())
-                .setGateway(gateway);
+                .setUnknown(reading.isUnknown());
+        if (reading.takenUntilMillis() != 0) {
+            long untilMillis = Math.min(reading.takenUntilMillis(), nowMillis + EvidenceAge.SKEW_MILLIS);
+            push.setSpanMs(Math.max(0, untilMillis - reading.takenAtMillis()));
+        }
         return (Double.isNaN(reading.value()) ? push : push.setValue(reading.value())).build();
     }
 

@@ -148,8 +148,14 @@ public interface Registry {
      * Takes readings that sensors sent by themselves. Each counts as created if it is its sensor's newest, and otherwise as unchanged.
      *
      * @param gateway unless it is empty, the sensors of other gateways are refused
+     * @param source the name under which the sender states its coverage, or empty
      */
-    CompletableFuture<BulkResult> push(List<PushedReading> readings, String gateway);
+    CompletableFuture<BulkResult> push(List<PushedReading> readings, String gateway, String source);
+
+    /** The same, for a sender that states no coverage. */
+    default CompletableFuture<BulkResult> push(List<PushedReading> readings, String gateway) {
+        return push(readings, gateway, "");
+    }
 
     /** A sensor with its model, or {@code NOT_FOUND}. */
     CompletableFuture<Registered> get(String id);

@@ -101,6 +101,8 @@ public record SensorRows(
                     .setTrust(schedule.trust())
                     .setAsOfMs(schedule.asOfMillis())
                     .setSecondTaken(schedule.secondTaken())
+                    .setSource(uplinks.source(slot))
+                    .setUntilMs(uplinks.untilMillis(slot))
                     .setLostMessages(uplinks.lostMessages(slot).packed());
         }
         LastReport report = pushNumbers.lastReport(slot);

@@ -338,6 +338,8 @@ public final class ShardState {
                         pushed.getAsOfMs(),
                         pushed.getSecondTaken()));
         uplinks.setLostMessages(slot, LostMessages.of(pushed.getLostMessages()));
+        uplinks.setSource(slot, pushed.getSource());
+        uplinks.setUntilMillis(slot, pushed.getUntilMs());
     }
 
     /** The highest number that a charge or a push has taken. An arm's reports may have higher ones. */

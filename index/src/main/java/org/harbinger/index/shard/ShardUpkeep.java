@@ -55,7 +55,11 @@ final class ShardUpkeep {
     /** Call it for a rebuilt state too, or silence would count for nothing until the next second. */
     void followSources(ShardState state, boolean leading) {
         SilenceOdds silence = state.contents.silence();
-        List<String> deaf = silence.follow(context.sources()::of, clock.wallMillis()) && leading
+        List<String> deaf = silence.follow(
+                                context.sources()::of,
+                                state.contents.search().evidence().maxAgeMillis(),
+                                clock.wallMillis())
+                        && leading
                 ? silence.deafGateways()
                 : List.of();
         if (!deaf.isEmpty()) {

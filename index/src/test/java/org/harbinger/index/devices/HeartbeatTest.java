@@ -27,22 +27,27 @@ import org.junit.jupiter.api.Test;
 
 /**
  * A dock that sends every change and is never read, behind a source that states its coverage. Its heartbeat is longer than the hour after
- * which a dock's evidence expires.
+ * which a dock's evidence expires. A busy dock beside it shows that the source hears.
  */
 class HeartbeatTest {
     private static final int HEARTBEAT_SECONDS = 7_200;
+    private static final String SOURCE = "bridge";
     private static final Sensor DOCK = dock("d", HEARTBEAT_SECONDS);
 
     private final TestCluster cluster = new TestCluster(7, 3);
     private long sinceMillis = cluster.sim.nowMillis();
     private boolean sourceIsUp = true;
+    private boolean sourceHears = true;
     private long sourceLagMillis;
+    private double countedLoss;
 
     @BeforeEach
     void start() {
         stateCoverage();
         put(DOCK);
+        put(dock("neighbour", 86_400));
         cluster.settle();
+        hearNeighbour();
         push("d", 8);
     }
 
@@ -111,7 +116,7 @@ class HeartbeatTest {
         cluster.runSeconds(10);
         assertDoesNotCount(Silence.AWAITS_PUSH);
 
-        cluster.node().sources().state("north", new Coverage(1, sinceMillis - 1));
+        cluster.node().sources().state("north", SOURCE, new Coverage(1, sinceMillis - 1));
         cluster.runSeconds(2);
         assertDoesNotCount(Silence.AWAITS_PUSH);
 
@@ -135,6 +140,7 @@ class HeartbeatTest {
     void shouldStopCountingForASourceThatSaysItIsUpButBringsNoHeartbeats() {
         List<String> others = IntStream.range(0, 12).mapToObj(n -> "o" + n).toList();
         others.forEach(id -> put(dock(id, 600)));
+        sourceHears = false;
         for (int round = 0; round < 7; round++) {
             cluster.runSeconds(590);
             others.forEach(id -> push(id, 8));
@@ -148,6 +154,53 @@ class HeartbeatTest {
         others.forEach(id -> push(id, 8));
         restartAll();
         assertDoesNotCount(Silence.AWAITS_PUSH);
+    }
+
+    /** No heartbeat falls due here, so nothing but the lack of messages shows it. */
+    @Test
+    void shouldFadeFromTheLastMessageOfASourceThatIsConnectedButDeaf() {
+        put(dock("plain", 0));
+        cluster.runSeconds(2_000);
+        double heard = 1 - estimate("d").probability();
+        push("plain", 8);
+        sourceHears = false;
+
+        cluster.runSeconds(1_800);
+        assertThat(1 - estimate("d").probability())
+                .isGreaterThan(2 * heard)
+                .isGreaterThan(0.9 * (1 - estimate("plain").probability()));
+
+        cluster.runSeconds(1_810);
+        assertDoesNotCount(Silence.SOURCE_UNHEARD);
+    }
+
+    @Test
+    void shouldNotLetOneProgramVouchForTheSensorsOfAnother() {
+        put(dock("other", HEARTBEAT_SECONDS));
+        put(dock("nameless", HEARTBEAT_SECONDS));
+        long nowMillis = cluster.sim.nowMillis();
+        cluster.await(cluster.registry().push(List.of(PushedReading.of("other", 8, nowMillis)), "", "second"));
+        cluster.await(cluster.registry().push(List.of(PushedReading.of("nameless", 8, nowMillis)), ""));
+        cluster.runSeconds(7);
+        cluster.node().sources().state("north", "second", new Coverage(1, cluster.sim.nowMillis()));
+        cluster.runSeconds(3);
+        assertThat(estimate("other").silence()).isEqualTo(Silence.COUNTS);
+
+        cluster.runSeconds(30);
+        restartAll();
+        assertThat(estimate("d").silence()).isEqualTo(Silence.COUNTS);
+        assertThat(estimate("other").silence()).isEqualTo(Silence.SOURCE_UNHEARD);
+        assertThat(estimate("nameless").silence()).isEqualTo(Silence.AWAITS_PUSH);
+    }
+
+    @Test
+    void shouldTakeTheLossThatFrameCountersShow() {
+        cluster.runSeconds(2_000);
+        assertThat(estimate("d").messageLoss()).isLessThan(0.1);
+
+        countedLoss = 0.4;
+        cluster.runSeconds(10);
+        assertThat(estimate("d").messageLoss()).isBetween(0.39, 0.41);
     }
 
     @Test
@@ -174,7 +227,7 @@ class HeartbeatTest {
         assertDoesNotCount(Silence.AWAITS_PUSH);
 
         cluster.await(cluster.registry()
-                .push(List.of(PushedReading.of("d", 9, cluster.sim.nowMillis() - 3_700_000)), ""));
+                .push(List.of(PushedReading.of("d", 9, cluster.sim.nowMillis() - 3_700_000)), "", SOURCE));
         assertDoesNotCount(Silence.AWAITS_PUSH);
 
         push("d", 8);
@@ -194,11 +247,12 @@ class HeartbeatTest {
 
     @Test
     void shouldNotTakeTheRepeatThatFollowsALostChangeForAHeartbeat() {
+        sourceHears = false;
         put(dock("busy", 86_400));
         for (int push = 0; push < 100; push++) {
             cluster.runSeconds(20 + push * push % 97);
             cluster.await(cluster.registry()
-                    .push(List.of(PushedReading.of("busy", push / 2 % 2 * 8, cluster.sim.nowMillis())), ""));
+                    .push(List.of(PushedReading.of("busy", push / 2 % 2 * 8, cluster.sim.nowMillis())), "", SOURCE));
         }
 
         assertThat(estimate("busy").messageLoss()).isGreaterThan(0.1);
@@ -219,7 +273,7 @@ class HeartbeatTest {
             if (beat % 3 > 0) {
                 sent.add(PushedReading.of("lossy", 8, millis));
             }
-            cluster.await(cluster.registry().push(sent, ""));
+            cluster.await(cluster.registry().push(sent, "", SOURCE));
         }
         restartAll();
 
@@ -248,9 +302,9 @@ class HeartbeatTest {
     @Test
     void shouldRefuseACoverageThatCannotBeTrue() {
         long nowMillis = cluster.sim.nowMillis();
-        assertThatThrownBy(() -> cluster.node().sources().state("north", new Coverage(1, nowMillis + 6_000)))
+        assertThatThrownBy(() -> cluster.node().sources().state("north", SOURCE, new Coverage(1, nowMillis + 6_000)))
                 .hasMessageContaining("future");
-        assertThat(cluster.node().sources().state("north", new Coverage(1, nowMillis - 31_000)))
+        assertThat(cluster.node().sources().state("north", SOURCE, new Coverage(1, nowMillis - 31_000)))
                 .isFalse();
     }
 
@@ -265,9 +319,20 @@ class HeartbeatTest {
     private void stateCoverage() {
         long throughMillis = cluster.sim.nowMillis() - sourceLagMillis;
         if (sourceIsUp && sinceMillis <= throughMillis) {
-            cluster.node("s1").sources().state("north", new Coverage(sinceMillis, throughMillis));
+            cluster.node("s1")
+                    .sources()
+                    .state("north", SOURCE, new Coverage(sinceMillis, throughMillis).withLoss(countedLoss));
         }
         cluster.sim.after(Duration.ofMillis(Coverage.PERIOD_MILLIS), this::stateCoverage);
+    }
+
+    private void hearNeighbour() {
+        if (sourceIsUp && sourceHears) {
+            var _ = cluster.node("s1")
+                    .registry()
+                    .push(List.of(PushedReading.of("neighbour", 8, cluster.sim.nowMillis())), "", SOURCE);
+        }
+        cluster.sim.after(Duration.ofSeconds(20), this::hearNeighbour);
     }
 
     private void restartAll() {
@@ -302,7 +367,8 @@ class HeartbeatTest {
     }
 
     private void push(String id, double value) {
-        cluster.await(cluster.registry().push(List.of(PushedReading.of(id, value, cluster.sim.nowMillis())), ""));
+        cluster.await(
+                cluster.registry().push(List.of(PushedReading.of(id, value, cluster.sim.nowMillis())), "", SOURCE));
     }
 
     private void put(Sensor sensor) {

@@ -16,18 +16,18 @@ record Feature(
         String id,
         Point geometry,
         Properties properties,
+        String forecastFor,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Link> links) {
 
     record Point(String type, List<Double> coordinates) {}
 
-    /** They are flat, so that each becomes a column. */
+    /** They are flat, so that each becomes a column. Only one may be a time: GDAL sends a filter on any time column as {@code datetime}, and compares a time that is declared as text in a spelling of its own. */
     record Properties(
             String name,
             boolean outOfService,
             @Nullable Double expected,
             @Nullable Double low,
             @Nullable Double high,
-            String forecastFor,
             @Nullable Integer ageSeconds,
             @Nullable Double lastValue,
             @Nullable String lastTakenAt,
@@ -44,17 +44,22 @@ record Feature(
                 estimate == null ? null : estimate.expected(),
                 estimate == null ? null : estimate.low(),
                 estimate == null ? null : estimate.high(),
-                time(answer.forecastForMillis().orElseThrow()),
                 rows.ageSeconds(row) == Rows.NO_AGE ? null : rows.ageSeconds(row),
                 last == null ? null : last.value(),
                 last == null ? null : time(last.takenAtMillis()),
                 rows.attributes(row));
         Point place = new Point("Point", List.of(rows.lon(row), rows.lat(row)));
-        return new Feature("Feature", rows.id(row), place, properties, List.of());
+        return new Feature(
+                "Feature",
+                rows.id(row),
+                place,
+                properties,
+                time(answer.forecastForMillis().orElseThrow()),
+                List.of());
     }
 
     Feature with(Link... ownLinks) {
-        return new Feature(type, id, geometry, properties, List.of(ownLinks));
+        return new Feature(type, id, geometry, properties, forecastFor, List.of(ownLinks));
     }
 
     private static String time(long unixMillis) {

@@ -58,8 +58,11 @@ public final class ReadingsRoute {
     private static Reply push(IndexNode node, Request request, String gateway) {
         return JsonLines.parse(request.body(), ReadingsRoute::read).writeTo(request, batch -> {
             List<PushedReading> readings = batch.stream().map(Line::reading).toList();
-            return CompletableFuture.completedFuture(
-                    withFlaws(node.registry().push(readings, gateway).join(), batch));
+            return CompletableFuture.completedFuture(withFlaws(
+                    node.registry()
+                            .push(readings, gateway, request.headers().get(PushLines.SOURCE_HEADER, ""))
+                            .join(),
+                    batch));
         });
     }
 

@@ -48,7 +48,7 @@ public final class SensorRoutes {
     private static final int MAX_LOOKUP_BYTES = 2 << 20;
 
     /** A usual sensor, while its page is made. A backup's four pages at once fit in a heap of 256 MB. */
-    private static final long LISTED_SENSOR_BYTES = 1_000;
+    static final long LISTED_SENSOR_BYTES = 1_000;
 
     private record ContactView(
             long seq,

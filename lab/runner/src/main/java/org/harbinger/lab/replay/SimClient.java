@@ -37,6 +37,8 @@ import org.harbinger.runtime.Loop;
 
 /** The apps and the operator of a simulated cluster. Each call of the operator goes to a server picked at random. */
 public final class SimClient implements ClusterUnderTest {
+    private static final String SOURCE = "network-server";
+
     /** The parameter of the refusal that stands for a look-up with {@code complete: false}. */
     public static final String MAY_LACK = "complete";
 
@@ -152,7 +154,7 @@ public final class SimClient implements ClusterUnderTest {
 
     @Override
     public CompletableFuture<Set<Integer>> push(List<PushedReading> readings) {
-        return call(node -> node.registry().push(readings, ""))
+        return call(node -> node.registry().push(readings, "", SOURCE))
                 .thenApply(result -> result.refused().stream()
                         .map(Registry.RefusedRow::index)
                         .collect(Collectors.toSet()));
@@ -160,8 +162,8 @@ public final class SimClient implements ClusterUnderTest {
 
     @Override
     public CompletableFuture<?> cover(String gateway, Coverage coverage) {
-        return call(
-                node -> CompletableFuture.supplyAsync(() -> node.sources().state(gateway, coverage), Runnable::run));
+        return call(node ->
+                CompletableFuture.supplyAsync(() -> node.sources().state(gateway, SOURCE, coverage), Runnable::run));
     }
 
     @Override

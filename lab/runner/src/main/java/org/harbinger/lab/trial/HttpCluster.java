@@ -25,6 +25,7 @@ import org.harbinger.api.Sensor;
 import org.harbinger.api.SensorDraft;
 import org.harbinger.client.HarbingerClient;
 import org.harbinger.client.Operator;
+import org.harbinger.client.Pusher;
 import org.harbinger.client.transport.HttpTransport;
 import org.harbinger.client.transport.Transport;
 import org.harbinger.index.admin.ClusterStatus;
@@ -66,6 +67,7 @@ public final class HttpCluster implements ClusterUnderTest, AutoCloseable {
     private final @Nullable PlainLanes plain;
     private final List<String> urls;
     private final String token;
+    private final Pusher pusher;
     private final Sending sending;
 
     public HttpCluster(List<String> urls, String token, Format format, int threads) {
@@ -81,6 +83,7 @@ public final class HttpCluster implements ClusterUnderTest, AutoCloseable {
                 : new PlainLanes(urls, sending, tally, this::keyOf, this::abort);
         client = HarbingerClient.to(urls).threads(sending.threads()).build();
         operator = client.operator(token);
+        pusher = operator.pusher();
     }
 
     /** Makes {@link #await} fail, now and from now on. */
@@ -252,13 +255,12 @@ public final class HttpCluster implements ClusterUnderTest, AutoCloseable {
 
     @Override
     public CompletableFuture<?> cover(String gateway, Coverage coverage) {
-        return client.pusher(token).cover(gateway, coverage);
+        return pusher.cover(gateway, coverage);
     }
 
     @Override
     public CompletableFuture<Set<Integer>> push(List<PushedReading> readings) {
-        return client.pusher(token)
-                .push(readings)
+        return pusher.push(readings)
                 .thenApply(report ->
                         report.refused().stream().map(line -> line.line() - 1).collect(Collectors.toSet()));
     }
