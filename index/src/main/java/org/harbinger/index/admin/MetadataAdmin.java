@@ -106,7 +106,7 @@ public final class MetadataAdmin implements Admin {
 
     @Override
     public CompletableFuture<Integer> expect(String kind, Expected expected) {
-        return metadata.serve(deadline -> new Presplit(metadata, kind, expected).run(deadline));
+        return metadata.serve(deadline -> new Presplit(metadata, rpc.versions(), kind, expected).run(deadline));
     }
 
     @Override

@@ -164,7 +164,7 @@ public final class Reporter {
         if (leader != null) {
             line.send(leader, heartbeat);
         }
-        if (SplitPolicy.wantsSplit(heartbeat, metadata.topology().settings())) {
+        if (SplitPolicy.wantsSplit(heartbeat, metadata.topology())) {
             loop.schedule(URGENT_PERIOD_NANOS, this::beat);
         } else if (HeapBudget.isNearlyFull(heartbeat.getHeapShare(), heapBytes)) {
             watchHeap(heartbeat, PERIOD_NANOS);

@@ -1,5 +1,9 @@
 package org.harbinger.index.placement;
 
+import org.harbinger.index.metadata.Topology;
+import java.util.function.Predicate;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -10,7 +14,6 @@ import org.harbinger.index.placement.wire.Heartbeat;
 
 /** Decides which shards to split, and adds their new halves to a draft. {@link Split} carries that out. */
 final class SplitPolicy {
-    private static final double SPLIT_SIZE_FACTOR = 1.4;
     /** Halving a shard smaller than this part of the usual size mostly makes each query touch more shards. */
     private static final double SMALLEST_BUSY_SPLIT = 0.25;
 
@@ -21,25 +24,35 @@ final class SplitPolicy {
     }
 
     /** Whether a server leads a shard that is too large. */
-    static boolean wantsSplit(Heartbeat heartbeat, Settings settings) {
-        return heartbeat.getReplicasList().stream()
-                .anyMatch(replica -> replica.getLeading() && isOversized(replica.getSensors(), settings));
-    }
-
-    private static boolean isOversized(int sensors, Settings settings) {
-        return sensors > settings.shardSensors() * SPLIT_SIZE_FACTOR;
+    static boolean wantsSplit(Heartbeat heartbeat, Topology topology) {
+        return new ShardSizes(topology, heartbeat.getVersion()).wantsSplit(heartbeat);
     }
 
     /** Begins to split the shards that are too large or too busy, other than those in {@code uncuttable}. */
     void splitOverloaded(Set<Long> uncuttable) {
-        layout.groups().stream()
-                .filter(group -> shouldSplit(group) && !uncuttable.contains(group.getId()))
+        ShardSizes sizes = layout.sizes();
+        Map<String, Integer> shards = new HashMap<>();
+        layout.groups().forEach(group -> shards.merge(group.getShard().getKind(), 1, Integer::sum));
+        Predicate<GroupEntry> isDue = group -> isBusy(group)
+                || sizes.isOversized(
+                        layout.load(group).sensors(),
+                        shards.getOrDefault(group.getShard().getKind(), 0));
+        // A kind that is only a few shards short gets them from its largest.
+        List<GroupEntry> largestFirst = layout.groups().stream()
+                .filter(group -> canSplit(group) && isDue.test(group) && !uncuttable.contains(group.getId()))
                 .filter(group -> !Split.lacksHeap(
                         layout.topology(),
                         group,
                         layout.load(group).sensors(),
                         layout.available().size()))
-                .forEach(this::split);
+                .sorted(Comparator.comparingInt(group -> -layout.load(group).sensors() / Settings.DEFAULT.shardSensors()))
+                .toList();
+        for (GroupEntry group : largestFirst) {
+            if (isDue.test(group)) {
+                split(group);
+                shards.merge(group.getShard().getKind(), 1, Integer::sum);
+            }
+        }
     }
 
     /** Begins to split the {@code count} busiest shards that can be, and gives the new groups. */
@@ -74,12 +87,11 @@ final class SplitPolicy {
                         .setParent(parent.getId())));
     }
 
-    private boolean shouldSplit(GroupEntry group) {
+    private boolean isBusy(GroupEntry group) {
         Settings settings = layout.topology().settings();
         GroupLoad load = layout.load(group);
-        boolean busy = load.queriesPerSecond() > settings.shardQueriesPerSecond()
+        return load.queriesPerSecond() > settings.shardQueriesPerSecond()
                 && load.sensors() > settings.shardSensors() * SMALLEST_BUSY_SPLIT
                 && layout.available().size() > layout.policy().votersOf(group);
-        return canSplit(group) && (busy || isOversized(load.sensors(), settings));
     }
 }

@@ -1,5 +1,7 @@
 package org.harbinger.index.shard;
 
+import org.harbinger.index.shard.wire.RowStatus;
+import org.harbinger.index.shard.wire.AppliedOrBuilder;
 import com.google.protobuf.ByteString;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -43,14 +45,23 @@ final class Splitting {
         this.takeOver = takeOver;
     }
 
-    /** Call after each command. A write may name a sensor of the sealed range, so the remainder cannot follow it. */
-    void applied(Command command) {
-        if (remainder != null && (command.hasContacts() || command.hasObserve())) {
+    /** Call after each command. */
+    void applied(Command command, AppliedOrBuilder result) {
+        if (remainder != null && staysBelowTheSeal(command, result)) {
             remainder.follow(command);
         } else if (!command.hasSeal()) {
             remainder = null;
             handover = Rebuild.canFollow(command) || isNotice(command) ? handover : null;
         }
+    }
+
+    /** A write that names a sensor of the sealed range is refused here, but might not be by the remainder, which lacks that sensor. */
+    private static boolean staysBelowTheSeal(Command command, AppliedOrBuilder result) {
+        return command.hasContacts()
+                || command.hasObserve()
+                || (Registrar.takes(command)
+                        && result.getRowsList().stream()
+                                .noneMatch(row -> row.getStatus() == RowStatus.ROW_STATUS_WRONG_SHARD));
     }
 
     /** Its sender repeats it until the child has had its own, so to start the image again would hold up both. */
@@ -73,7 +84,8 @@ final class Splitting {
             handover = new OutgoingImage(context, ShardImage.childOf(parent, atCell));
         }
         Piece piece = handover.piece(seal.getWanted(), context.clock().monotonicNanos());
-        if (piece != null) {
+        // A Drop that found the remainder unfinished would build it on the loop. Followers began theirs at the same time.
+        if (piece != null && (remainder == null || remainder.built() != null)) {
             result.setPiece(piece);
         }
     }
