@@ -85,6 +85,9 @@ public final class Traffic {
     /** Whether writes only change sensors that exist, so that a backup goes on holding every id. */
     public boolean keepsIds;
 
+    /** Whether shards also merge, about once a second. */
+    public boolean merges;
+
     private final List<TestCluster> replaced = new ArrayList<>();
     private TestCluster cluster;
     private final Random random;
@@ -204,6 +207,11 @@ public final class Traffic {
             case 2, 3, 4 -> demand(random.nextInt(DOCKS));
             case 5, 6, 7, 8, 9, 10 -> search(TestCluster.everything().withThresholds(0.9, 0), _ -> true);
             case 11, 12, 13, 14, 15, 16, 17, 18, 19, 20 -> write(known.get(FIRST_WRITTEN + random.nextInt(WRITTEN)));
+            case 21, 22 -> {
+                if (merges) {
+                    Merges.beginAny(cluster, anyServer(), random);
+                }
+            }
             default -> {}
         }
     }

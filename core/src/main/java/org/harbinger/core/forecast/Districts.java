@@ -4,7 +4,9 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.harbinger.core.table.SensorTable;
 
 /**
@@ -33,6 +35,7 @@ final class Districts {
     private final int usualSensors;
     private Area root = new District();
     private List<District> all = districtsOf(root);
+    private BitSet setApart = new BitSet();
     private volatile District[] bySlot = {};
 
     Districts(SensorTable table, int usualSensors) {
@@ -62,9 +65,39 @@ final class Districts {
         bySlot = districts;
     }
 
+    /** Takes these slots out of their districts, and puts back all other live ones that were. They can still be looked up. */
+    void setApart(IntPredicate apart) {
+        BitSet before = setApart;
+        setApart = new BitSet();
+        for (District district : all) {
+            district.slots.removeIf((int slot) -> {
+                setApart.set(slot, apart.test(slot));
+                if (setApart.get(slot)) {
+                    noteLeft(slot);
+                }
+                return setApart.get(slot);
+            });
+        }
+        before.stream().forEach(slot -> {
+            if (apart.test(slot)) {
+                setApart.set(slot);
+            } else {
+                add(slot);
+            }
+        });
+    }
+
     void remove(int slot) {
+        if (setApart.get(slot)) {
+            setApart.clear(slot);
+            return;
+        }
         IntArrayList slots = of(slot).slots;
         slots.removeInt(slots.lastIndexOf(slot));
+        noteLeft(slot);
+    }
+
+    private void noteLeft(int slot) {
         of(slot).knownScattered = false;
         of(slot).farSensors -= of(slot).metersTo(pointOf(slot)) > FAR_METERS ? 1 : 0;
     }

@@ -105,6 +105,12 @@ public interface Admin {
     /** Halves the {@code count} busiest shards, and gives the number split once they are. */
     CompletableFuture<Integer> splitBusiest(int count);
 
+    /**
+     * Begins to merge a shard into the one below it, whatever their sizes and servers. The cluster merges shards by itself, so this is
+     * for tests that aim a merge at a fault. It does nothing if either shard is being split or merged.
+     */
+    CompletableFuture<Void> beginMerge(long shard);
+
     /** What this server can find out in two seconds. Never fails: what it cannot reach is a problem in the answer. */
     CompletableFuture<ClusterStatus> status();
 

@@ -86,9 +86,11 @@ final class ForcedGroups {
             cluster.setSeqFloor(Recoveries.seqFloorAbove(cluster.getSeqFloor(), civilMillis));
         }
         PlacementDraft layout = new PlacementDraft(seen, Map.of(), found.last()::answers);
-        layout.cutSplitsShort(cluster.getRepairs().getRecovery().getGroupsList().stream()
+        List<Long> forced = cluster.getRepairs().getRecovery().getGroupsList().stream()
                 .map(Forced::getGroup)
-                .toList());
+                .toList();
+        layout.cutSplitsShort(forced);
+        layout.callOffMerges(forced);
         layout.untangleRanges();
         layout.replaceLost(found.stuck().stream()
                 .filter(found::isGone)

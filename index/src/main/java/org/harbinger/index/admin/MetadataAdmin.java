@@ -9,6 +9,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.harbinger.api.ClusterGeneration;
+import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Expected;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
@@ -31,6 +32,7 @@ import org.harbinger.index.metadata.MetadataWriter;
 import org.harbinger.index.metadata.Settings;
 import org.harbinger.index.metadata.Surveys;
 import org.harbinger.index.metadata.Topology;
+import org.harbinger.index.placement.Merge;
 import org.harbinger.index.placement.Presplit;
 import org.harbinger.runtime.Host;
 import org.jspecify.annotations.Nullable;
@@ -107,6 +109,14 @@ public final class MetadataAdmin implements Admin {
     @Override
     public CompletableFuture<Integer> expect(String kind, Expected expected) {
         return metadata.serve(deadline -> new Presplit(metadata, rpc.versions(), kind, expected).run(deadline));
+    }
+
+    @Override
+    public CompletableFuture<Void> beginMerge(long shard) {
+        return metadata.serve(deadline -> {
+            rpc.versions().require(ClusterVersion.RELEASE_0_5);
+            return Futures.discard(metadata.edit(deadline, seen -> Merge.beginning(seen, shard)));
+        });
     }
 
     @Override

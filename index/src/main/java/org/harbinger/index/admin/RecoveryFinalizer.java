@@ -48,7 +48,7 @@ import org.harbinger.runtime.Host;
  * them all to changes from before the recovery, and then:
  *
  * <ol>
- *   <li>seals what each shard has beyond its range in the metadata, as one has that missed a split;
+ *   <li>seals what each shard has beyond its range in the metadata, as one has that missed a split, or whose merge was called off;
  *   <li>gives every shard of a kind the newest of their shared models;
  *   <li>makes the directory and the shards agree, which also saves the sealed sensors that their new shard lacks;
  *   <li>drops what is sealed, checks the ranges, and opens everything again.
@@ -133,7 +133,7 @@ record RecoveryFinalizer(
                 .thenCompose(done -> forEach(all, one -> release(held, one)).thenApply(_ -> done));
     }
 
-    /** The metadata, once every group in it has been created and no split is under way. */
+    /** The metadata, once every group in it has been created and no split or merge is under way. */
     private CompletableFuture<Topology> placed(long epoch) {
         return new RetryDeadline(host, PLACING_NANOS)
                 .retry(() -> metadata.edit(RecoveryFinalizer::withoutPlannedSplits)
@@ -143,8 +143,9 @@ record RecoveryFinalizer(
                             }
                             if (seen.groups().stream()
                                     .anyMatch(group -> !group.getCreated()
-                                            || group.getShard().getParent() != 0)) {
-                                throw RetryDeadline.notYet("a group is still being created or split");
+                                            || group.getShard().getParent() != 0
+                                            || group.getShard().hasMerge())) {
+                                throw RetryDeadline.notYet("a group is still being created, split or merged");
                             }
                             return seen;
                         }));
@@ -261,7 +262,7 @@ record RecoveryFinalizer(
         GroupEntry next =
                 held.group(held.shardAt(range.getKind(), range.getToCell()).group());
         CompletableFuture<?> trimmed = next != null && next.getShard().getFromCell() == range.getToCell()
-                ? submit(shard, Split.drop(next))
+                ? submit(shard, Split.drop(next, held.version()))
                 : Futures.done();
         return trimmed.thenCompose(
                         _ -> submit(shard, step(held, Recover.newBuilder().setRelease(true))))
@@ -317,7 +318,9 @@ record RecoveryFinalizer(
     }
 
     private static Command.Builder step(Topology held, Recover.Builder step) {
-        return Command.newBuilder().setRecover(step.setVersionFloor(Recoveries.versionFloor(held.epoch())));
+        return Command.newBuilder()
+                .setRangeVersion(held.version())
+                .setRecover(step.setVersionFloor(Recoveries.versionFloor(held.epoch())));
     }
 
     private static CompletableFuture<Void> forEach(List<Seen> all, Function<Seen, CompletableFuture<Void>> call) {

@@ -45,7 +45,7 @@ public final class ShardCalls {
     private static final int BATCH_ROWS = 1_000;
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
     private static final long NO_GROUP = 0;
-    static final String SPLITTING = "a shard is being created or split";
+    static final String SPLITTING = "a shard is being created, split or merged";
 
     private final Replicas replicas;
     private final MetadataCache metadata;
@@ -128,7 +128,9 @@ public final class ShardCalls {
     <T> CompletableFuture<List<Optional<RowResult>>> tryWrite(
             Topology topology, List<T> items, Function<T, Home> homeOf, Function<List<T>, Command.Builder> command) {
         List<ShardEntry> sealed = topology.groups().stream()
-                .filter(group -> group.getCreated() && group.getShard().getParent() != 0)
+                .filter(group -> group.getCreated()
+                        && (group.getShard().getParent() != 0
+                                || group.getShard().hasMerge()))
                 .map(GroupEntry::getShard)
                 .toList();
         return route(

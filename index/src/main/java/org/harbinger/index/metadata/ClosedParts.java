@@ -97,11 +97,10 @@ public record ClosedParts(Topology metadata) {
         }
         Stream<CellRange> areas = stuck.stream()
                 .filter(GroupEntry::hasShard)
-                .map(GroupEntry::getShard)
-                .map(shard -> CellRange.newBuilder()
-                        .setKind(shard.getKind())
-                        .setFromCell(shard.getFromCell())
-                        .setToCell(shard.getToCell())
+                .map(group -> CellRange.newBuilder()
+                        .setKind(group.getShard().getKind())
+                        .setFromCell(group.getShard().getFromCell())
+                        .setToCell(furthestCell(group))
                         .build());
         Stream<Integer> partitions =
                 stuck.stream().filter(GroupEntry::hasDirectoryPartition).map(GroupEntry::getDirectoryPartition);
@@ -110,6 +109,15 @@ public record ClosedParts(Topology metadata) {
                 .setScope(Scope.newBuilder()
                         .addAllAreas(union(scope().getAreasList(), areas))
                         .addAllDirectoryPartitions(union(scope().getDirectoryPartitionsList(), partitions)));
+    }
+
+    /** A shard may hold the only copy of a donor's sensors, and a merge may have ended since it was looked at. */
+    private long furthestCell(GroupEntry shard) {
+        return metadata.groups().stream()
+                .filter(group -> group.getId() == shard.getId()
+                        || group.getShard().getMerge().getInto() == shard.getId())
+                .mapToLong(group -> group.getShard().getToCell())
+                .reduce(shard.getShard().getToCell(), Math::max);
     }
 
     private boolean includesCells(String kind, long fromCell, long toCell) {

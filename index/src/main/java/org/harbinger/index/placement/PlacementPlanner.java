@@ -17,6 +17,7 @@ final class PlacementPlanner {
     private final QueryRates rates = new QueryRates();
     private final HalfFoundedGroups halfFounded = new HalfFoundedGroups();
     private final Balancer balancer = new Balancer();
+    private final MergePolicy merges = new MergePolicy();
 
     /**
      * @param heartbeats those of the servers that are alive
@@ -57,12 +58,15 @@ final class PlacementPlanner {
             halfFounded.overdue(topology, inputs.nowNanos).forEach(layout::replace);
         }
         balancer.plan(layout, inputs.uncuttable, inputs.periodic, inputs.nowNanos);
-        return new Plan(layout.changes(), unsettled);
+        merges.watch(layout, inputs.nowNanos);
+        boolean isIdle = inputs.periodic && layout.changes().isEmpty();
+        return new Plan(isIdle ? merges.next(layout, inputs.heartbeats, inputs.nowNanos) : layout.changes(), unsettled);
     }
 
     private static boolean isInPlace(GroupEntry group, GroupLoad load) {
         return group.getCreated()
                 && !Split.isUnfinished(group)
+                && !group.getShard().hasMerge()
                 && Balancer.isSettled(group)
                 && Balancer.isSameSet(load.voters(), group.getWantedList())
                 && load.leader().equals(group.getWanted(0));

@@ -224,6 +224,7 @@ public final class Reporter {
                         .setBytesPerS((float) rate.bytes().perSecond());
                 if (group.isLeading()) {
                     FieldFaults faults = shard.faults();
+                    report.setInStorm(shard.isInStorm());
                     report.addAllSilentGateways(faults.silentGateways());
                     faults.pushAgesMillis()
                             .forEach((gateway, millis) -> report.addPushSourcesBuilder()

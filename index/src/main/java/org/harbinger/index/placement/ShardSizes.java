@@ -18,18 +18,22 @@ final class ShardSizes {
 
     private static final double SPLIT_FACTOR = 1.4;
 
+    /** So that four shards of about the usual size make a large one. */
+    private static final double MERGE_FACTOR = 1.1;
+
     private final Topology topology;
     private final int usual;
     private final int large;
     private final int enough;
+    private final boolean allowsMerges;
 
-    /** Release 0.4.0 plans badly for a large shard, so there are none before the {@code clusterVersion} that ends its use. */
+    /** Release 0.4.0 knows no merge, and plans badly for a large shard. So there are neither before the {@code clusterVersion} that ends its use. */
     ShardSizes(Topology topology, int clusterVersion) {
         this.topology = topology;
         this.usual = topology.settings().shardSensors();
+        this.allowsMerges = clusterVersion >= ClusterVersion.RELEASE_0_5.number();
         // An operator who has lowered the setting wants small shards.
-        boolean mayGrow =
-                usual >= Settings.DEFAULT.shardSensors() && clusterVersion >= ClusterVersion.RELEASE_0_5.number();
+        boolean mayGrow = allowsMerges && usual >= Settings.DEFAULT.shardSensors();
         this.large = mayGrow ? LARGE_SENSORS : usual;
         long staying =
                 topology.servers().stream().filter(server -> !server.draining()).count();
@@ -44,6 +48,15 @@ final class ShardSizes {
     /** Whether a shard should be split, if its kind has so many. This goes by their number, which is known before a bulk load ends. */
     boolean isOversized(int sensors, int kindShards) {
         return sensors > SPLIT_FACTOR * (kindShards < enough ? usual : large);
+    }
+
+    boolean allowMerges() {
+        return allowsMerges;
+    }
+
+    /** Two shards may merge if they have fewer sensors than this, in a kind with so many sensors and shards. No split then follows. */
+    double mostAfterMerge(long kindSensors, int kindShards) {
+        return kindShards > enough ? MERGE_FACTOR * Math.min((double) kindSensors / enough, large) : 0;
     }
 
     /** Whether a server leads a shard that should be split. */

@@ -3,8 +3,6 @@ package org.harbinger.index.placement;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.RetryDeadline;
@@ -51,8 +49,6 @@ public final class Split {
     /** Below this, a new replica takes about as much heap as a split saves in spare room. */
     private static final int SMALL_SHARD_SENSORS = 2_000;
 
-    private static final long POLL_NANOS = 25_000_000;
-    private static final int MOST_POLLS = 80;
     private static final String BUSY = "its servers are busy with other splits";
 
     private final GroupTasks tasks;
@@ -66,13 +62,16 @@ public final class Split {
         this.shards = shards;
     }
 
-    public static Command.Builder seal(GroupEntry child) {
+    /** {@code metadataVersion} is one in which the split is under way. */
+    public static Command.Builder seal(GroupEntry child, long metadataVersion) {
         return Command.newBuilder()
+                .setRangeVersion(metadataVersion)
                 .setSeal(Seal.newBuilder().setAtCell(child.getShard().getFromCell()));
     }
 
-    public static Command.Builder drop(GroupEntry child) {
+    public static Command.Builder drop(GroupEntry child, long metadataVersion) {
         return Command.newBuilder()
+                .setRangeVersion(metadataVersion)
                 .setDrop(Drop.newBuilder()
                         .setSuccessor(Successor.newBuilder()
                                 .setFromCell(child.getShard().getFromCell())
@@ -130,17 +129,20 @@ public final class Split {
 
     /** Does the other steps. */
     CompletableFuture<Topology> finish(GroupEntry child) {
-        if (isMisplaced(metadata.topology(), child.getId())) {
+        Topology begun = metadata.topology();
+        if (!isUnfinished(begun.group(child.getId()))) {
+            return CompletableFuture.completedFuture(begun);
+        }
+        if (isMisplaced(begun, child.getId())) {
             return metadata.edit(seen -> isMisplaced(seen, child.getId()) ? deletion(child) : List.of());
         }
         long parent = child.getShard().getParent();
         long atCell = child.getShard().getFromCell();
-        return fill(child, Piece.getDefaultInstance())
-                .thenCompose(_ -> poll(
+        return fill(child, begun.version(), Piece.getDefaultInstance())
+                .thenCompose(_ -> tasks.poll(
                         () -> shards.read(child.getId(), ShardRead.newBuilder()),
-                        built -> built.getInfo().getToCell() > atCell,
-                        MOST_POLLS))
-                .thenCompose(_ -> shards.submit(parent, drop(child)))
+                        built -> built.getInfo().getToCell() > atCell))
+                .thenCompose(_ -> shards.submit(parent, drop(child, begun.version())))
                 .thenCompose(dropped -> shards.submit(child.getId(), activate(dropped)))
                 .thenCompose(active -> metadata.edit(seen -> handOver(seen, child.getId()))
                         .thenApply(topology -> {
@@ -156,22 +158,23 @@ public final class Split {
     }
 
     /** Carries pieces from the parent to the child, until that wants no more. */
-    private CompletableFuture<Void> fill(GroupEntry child, Piece wanted) {
-        Command.Builder seal = seal(child);
+    private CompletableFuture<Void> fill(GroupEntry child, long metadataVersion, Piece wanted) {
+        Command.Builder seal = seal(child, metadataVersion);
         seal.getSealBuilder().setWanted(wanted);
-        return poll(
+        return tasks.poll(
                         () -> shards.submit(child.getShard().getParent(), seal),
                         atParent -> atParent.hasPiece()
                                 || atParent.getInfo().getToCell()
-                                        <= child.getShard().getFromCell(),
-                        MOST_POLLS)
+                                        <= child.getShard().getFromCell())
                 .thenCompose(atParent -> shards.submit(child.getId(), filling(child, atParent))
                         .thenCompose(atChild -> {
                             turns.take(
                                     child.getId(),
                                     serversOf(metadata.topology(), child),
                                     atParent.getInfo().getSensors());
-                            return atChild.hasPiece() ? fill(child, atChild.getPiece()) : Futures.done();
+                            return atChild.hasPiece()
+                                    ? fill(child, metadataVersion, atChild.getPiece())
+                                    : Futures.done();
                         }));
     }
 
@@ -215,19 +218,6 @@ public final class Split {
         }
         GroupEntry parent = seen.group(child.getShard().getParent());
         return parent == null || !isUpperPart(child.getShard(), parent.getShard());
-    }
-
-    /** Repeats a step until the copy that a replica makes for it in the background is ready. */
-    private <T> CompletableFuture<T> poll(Supplier<CompletableFuture<T>> step, Predicate<T> ready, int pollsLeft) {
-        return step.get().thenCompose(reply -> {
-            if (ready.test(reply)) {
-                return CompletableFuture.completedFuture(reply);
-            }
-            if (pollsLeft == 0) {
-                throw RetryDeadline.notYet("a shard is not ready for the next step of its split");
-            }
-            return Futures.after(metadata.loop(), POLL_NANOS).thenCompose(_ -> poll(step, ready, pollsLeft - 1));
-        });
     }
 
     /**

@@ -1,13 +1,13 @@
 package org.harbinger.index.placement;
 
-import org.harbinger.index.metadata.Topology;
-import java.util.function.Predicate;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.harbinger.index.metadata.Settings;
+import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.metadata.wire.GroupEntry;
 import org.harbinger.index.metadata.wire.ShardEntry;
 import org.harbinger.index.placement.wire.Heartbeat;
@@ -45,7 +45,8 @@ final class SplitPolicy {
                         group,
                         layout.load(group).sensors(),
                         layout.available().size()))
-                .sorted(Comparator.comparingInt(group -> -layout.load(group).sensors() / Settings.DEFAULT.shardSensors()))
+                .sorted(Comparator.comparingInt(
+                        group -> -layout.load(group).sensors() / Settings.DEFAULT.shardSensors()))
                 .toList();
         for (GroupEntry group : largestFirst) {
             if (isDue.test(group)) {

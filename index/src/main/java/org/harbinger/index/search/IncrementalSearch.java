@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Area;
@@ -18,6 +19,7 @@ import org.harbinger.index.metadata.ClosedParts;
 import org.harbinger.index.metadata.ShardRange;
 import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.search.wire.Trail;
+import org.harbinger.index.shard.ReplacedReadings;
 import org.harbinger.runtime.FairQueue;
 import org.harbinger.runtime.Loop;
 import org.jspecify.annotations.Nullable;
@@ -34,11 +36,19 @@ public final class IncrementalSearch {
         /** Null if the next search has to fetch the whole scope. */
         private final long @Nullable [] entries;
 
-        /** By group, the last entry of its trail that has been fetched. A shard that fails to answer keeps its own. */
-        private final Map<Long, Long> followed;
+        /** By group. A shard that fails to answer keeps its own. */
+        private final Map<Long, Followed> followed;
+
+        /** When the search began, or null unless it was {@linkplain Result#isSettled settled}. */
+        private final @Nullable Long settledNanos;
 
         private Bookmark(
-                Topology topology, List<ShardRange> ranges, long @Nullable [] entries, Map<Long, Long> followed) {
+                Topology topology,
+                List<ShardRange> ranges,
+                long @Nullable [] entries,
+                Map<Long, Followed> followed,
+                @Nullable Long settledNanos) {
+            this.settledNanos = settledNanos;
             this.followed = followed;
             this.topology = topology;
             this.ranges = ranges;
@@ -47,7 +57,7 @@ public final class IncrementalSearch {
 
         /** The same, for a search that must fetch the whole scope. */
         public Bookmark forWholeScope() {
-            return new Bookmark(topology, List.of(), null, followed);
+            return new Bookmark(topology, List.of(), null, followed, settledNanos);
         }
     }
 
@@ -61,6 +71,14 @@ public final class IncrementalSearch {
      * @param trails one for each shard that is current
      */
     public record Result(Answer answer, boolean isWhole, boolean isSettled, Bookmark bookmark, List<Trail> trails) {}
+
+    /** The last entry of a shard's trail that has been fetched, and where its part ended. */
+    private record Followed(long entry, long toCell) {
+        /** A shard that has absorbed another can give two parts, each at its own entry. */
+        Followed with(Followed other) {
+            return new Followed(Math.min(entry, other.entry), Math.max(toCell, other.toCell));
+        }
+    }
 
     private final Coordinator coordinator;
 
@@ -104,7 +122,9 @@ public final class IncrementalSearch {
         private List<Area.Box> closed = List.of();
         private boolean isWhole;
         private long @Nullable [] entries;
-        private Map<Long, Long> followed = Map.of();
+        private Map<Long, Followed> followed = Map.of();
+        private final long startNanos = coordinator.clock().monotonicNanos();
+        private boolean followsClosely;
         private List<ShardPart> lastParts = List.of();
 
         Attempt(Query query, int mostRows, Topology topology, QueryExecution execution) {
@@ -118,6 +138,9 @@ public final class IncrementalSearch {
             // A forced recovery begins a new epoch, in which logs may use their numbers again.
             Bookmark usable = since != null && since.topology.epoch() == topology.epoch() ? since : null;
             followed = usable == null ? Map.of() : usable.followed;
+            followsClosely = usable != null
+                    && usable.settledNanos != null
+                    && startNanos - usable.settledNanos < ReplacedReadings.LEAST_SEALED_NANOS * 9 / 10;
             long[] written = usable == null ? null : usable.entries;
             ranges = usable != null && written != null && usable.topology.version() == topology.version()
                     ? usable.ranges
@@ -147,7 +170,7 @@ public final class IncrementalSearch {
 
         private void fetchWhole() {
             isWhole = true;
-            execution.watchSince(range -> PartRequest.wholeWatch(followed.getOrDefault(range.group(), 0L)));
+            execution.watchSince(range -> PartRequest.wholeWatch(followedEntry(range)));
             ScopeSnapshot.take(execution, query, topology, ranges, mostRows, scope -> {
                 // While two shards hold a sensor that is moving, a write to either copy could pass for one to the
                 // other.
@@ -168,9 +191,14 @@ public final class IncrementalSearch {
             });
         }
 
+        /** A shard that has grown lacks its donor's trail. So it is followed afresh, unless the last search found the donor sealed. */
+        private long followedEntry(ShardRange range) {
+            Followed last = followed.get(range.group());
+            return last == null || (last.toCell < range.toCell() && !followsClosely) ? 0 : last.entry;
+        }
+
         Result resultOf(Answer answer) {
-            Map<Long, Long> further = new HashMap<>();
-            ranges.forEach(range -> further.put(range.group(), followed.getOrDefault(range.group(), 0L)));
+            Map<Long, Followed> further = new HashMap<>();
             List<Trail> trails = new ArrayList<>(lastParts.size());
             for (ShardPart part : lastParts) {
                 if (part.standing() != ShardPart.Standing.CURRENT) {
@@ -178,25 +206,37 @@ public final class IncrementalSearch {
                 }
                 Trail trail = part.trail();
                 if (part.entry() != RecentWrites.NO_ENTRY) {
-                    further.put(trail.getGroup(), part.entry());
+                    further.merge(trail.getGroup(), new Followed(part.entry(), part.toCell()), Followed::with);
                 }
                 trails.add(trail.toBuilder()
                         .setFromCell(part.fromCell())
                         .setToCell(part.toCell())
                         .build());
             }
+            ranges.forEach(range -> further.computeIfAbsent(range.group(), followed::get));
             boolean isSettled =
                     answer.complete() && lastParts.stream().allMatch(part -> part.entry() != RecentWrites.NO_ENTRY);
-            return new Result(answer, isWhole, isSettled, new Bookmark(topology, ranges, entries, further), trails);
+            return new Result(
+                    answer,
+                    isWhole,
+                    isSettled,
+                    new Bookmark(topology, ranges, entries, further, isSettled ? startNanos : null),
+                    trails);
         }
 
-        /** Null if a shard has split, or names no entry because it is newly built or has a reading in doubt. */
+        /** Null if a shard has split or merged, or names no entry because it is newly built or has a reading in doubt. */
         private long @Nullable [] entriesOf(List<ShardPart> parts) {
-            if (parts.size() != ranges.size()) {
+            if (parts.size() != ranges.size()
+                    || IntStream.range(0, parts.size()).anyMatch(i -> isOfAnother(parts.get(i), ranges.get(i)))) {
                 return null;
             }
             long[] last = parts.stream().mapToLong(ShardPart::entry).toArray();
             return LongStream.of(last).anyMatch(entry -> entry == RecentWrites.NO_ENTRY) ? null : last;
+        }
+
+        /** Release 0.4.0 names no group. */
+        private static boolean isOfAnother(ShardPart part, ShardRange range) {
+            return part.trail().getGroup() != 0 && part.trail().getGroup() != range.group();
         }
     }
 }

@@ -79,6 +79,11 @@ final class Fences extends AbstractMap<String, Leaver> {
         return old;
     }
 
+    /** Keeps a fence, unless its id has a higher one. */
+    void raise(Leaver fence) {
+        merge(fence.getId(), fence, (old, fresh) -> old.getVersion() > fresh.getVersion() ? old : fresh);
+    }
+
     @Override
     public Set<Map.Entry<String, Leaver>> entrySet() {
         return new AbstractSet<>() {

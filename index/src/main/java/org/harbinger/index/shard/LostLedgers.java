@@ -75,16 +75,18 @@ public final class LostLedgers {
     }
 
     static void distrustAll(ShardState state, long seqFloor, boolean keepsReadings, boolean keepsMoveDates) {
+        begin(state, seqFloor).forEach(slot -> distrust(state, slot, seqFloor, keepsReadings, keepsMoveDates));
+    }
+
+    static void distrust(ShardState state, int slot, long seqFloor, boolean keepsReadings, boolean keepsMoveDates) {
         SensorTable table = state.table;
-        begin(state, seqFloor).forEach(slot -> {
-            // With no reading, the date is that of a move, or of the restore or recovery before which the id was
-            // unknown.
-            long movedMillis = keepsMoveDates && table.seq(slot) == 0 ? table.takenAtMillis(slot) : 0;
-            distrust(state, slot, seqFloor, keepsReadings);
-            if (movedMillis != 0) {
-                table.setReading(slot, Double.NaN, 0, movedMillis, 0);
-            }
-        });
+        // With no reading, the date is that of a move, or of the restore or recovery before which the id was
+        // unknown.
+        long movedMillis = keepsMoveDates && table.seq(slot) == 0 ? table.takenAtMillis(slot) : 0;
+        distrust(state, slot, seqFloor, keepsReadings);
+        if (movedMillis != 0) {
+            table.setReading(slot, Double.NaN, 0, movedMillis, 0);
+        }
     }
 
     static void distrust(ShardState state, int slot, long seqFloor, boolean keepsReadings) {

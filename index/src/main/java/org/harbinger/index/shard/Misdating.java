@@ -113,7 +113,11 @@ public final class Misdating {
 
     /** For a split's child, whose image may be from before its parent's last steps. It has taken no evidence of its own yet. */
     static void catchUp(ShardState child, ClockSteps parents) {
-        ClockSteps own = child.time.getSteps();
+        catchUp(child, child.time.getSteps(), parents);
+    }
+
+    /** Allows, in the whole shard, for the steps that another shard has had since it gave sensors that knew only their {@code own}. */
+    static void catchUp(ShardState child, ClockSteps own, ClockSteps parents) {
         boolean far = parents.getFarBack() > own.getFarBack();
         boolean back = far || parents.getBack() > own.getBack();
         long gainedMillis = parents.getGainedMs() - own.getGainedMs();
@@ -131,12 +135,18 @@ public final class Misdating {
 
     /** For a sensor that has arrived. It may have left its last shard before that allowed for the step that this one has. */
     static void catchUp(ShardState state, int slot, Carried carried) {
+        if (carried.hasSteppedAtMs()) {
+            catchUp(state, slot, carried.getSteppedAtMs());
+        }
+    }
+
+    /** The same, given {@code ClockSteps.at_ms} of that shard. */
+    static void catchUp(ShardState state, int slot, long steppedAtMillis) {
         ClockSteps steps = state.time.getSteps();
         long nowMillis = state.time.getWallMs();
-        if (carried.hasSteppedAtMs()
-                && steps.getAtMs() != 0
+        if (steps.getAtMs() != 0
                 && nowMillis - steps.getAtMs() < LONGEST_MOVE_MILLIS
-                && isOutside(carried.getSteppedAtMs(), steps.getAtMs(), nowMillis)) {
+                && isOutside(steppedAtMillis, steps.getAtMs(), nowMillis)) {
             if (steps.getBack() > 0) {
                 undate(state, slot, steps.getFarBack() == 0);
             }

@@ -50,6 +50,18 @@ public final class Movers {
                         .toList());
     }
 
+    /** Adds a step that another shard has noted. It ends no freeze here, which may be the later of the two. */
+    void adopt(Mover mover, long nowNanos) {
+        if (mover.getStep() == Step.STEP_FROZEN) {
+            note(mover, nowNanos);
+        } else {
+            byId.merge(
+                    mover.getId(),
+                    List.of(new Noted(mover, nowNanos - mover.getAgeNs())),
+                    (own, step) -> Stream.concat(step.stream(), own.stream()).toList());
+        }
+    }
+
     void forgetOld(long nowNanos) {
         latestNanos = nowNanos;
         byId.replaceAll((_, steps) -> steps.getFirst().isOld(nowNanos)

@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.harbinger.api.ClusterVersion;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.core.table.TimeInterval;
 import org.harbinger.index.shard.wire.Hold;
@@ -17,7 +18,11 @@ import org.harbinger.index.shard.wire.ShardTime;
 /** Applies one step of a forced recovery. A step of an earlier recovery, or one that comes late, does nothing. */
 record RecoveryApplier(ShardState state, Registrar registrar, Splitting splitting, Consumer<ShardImage> rebuild) {
     /** Gives a result for each row that it mends. */
-    List<RowResult> apply(Recover step) {
+    List<RowResult> apply(Recover step, long rangeVersion) {
+        if (state.uses(ClusterVersion.RELEASE_0_5) && rangeVersion > state.time.getRangeVersion()) {
+            // No more of any merge that the recovery has called off may happen here.
+            state.time = state.time.toBuilder().setRangeVersion(rangeVersion).build();
+        }
         ShardTime time = state.time;
         if (step.hasHold()) {
             hold(step.getVersionFloor(), step.getHold());
@@ -56,8 +61,9 @@ record RecoveryApplier(ShardState state, Registrar registrar, Splitting splittin
     private void fit(long toCell) {
         if (state.contents.fromCell() < toCell && toCell <= state.contents.toCell()) {
             splitting.abandon();
+            Absorption.cancel(state);
             state.awaitsActivation = false;
-            state.writableToCell = toCell;
+            state.setWritableToCell(toCell);
         }
     }
 

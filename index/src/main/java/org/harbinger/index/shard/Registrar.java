@@ -391,7 +391,7 @@ final class Registrar {
                 .setVersion(leaver.getVersion())
                 .setMoves(leaver.getMoves())
                 .build();
-        state.fences.merge(id, fence, (old, fresh) -> old.getVersion() > fresh.getVersion() ? old : fresh);
+        state.fences.raise(fence);
         return OK;
     }
 

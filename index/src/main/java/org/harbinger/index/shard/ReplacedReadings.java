@@ -15,6 +15,9 @@ import org.harbinger.core.table.SensorTable;
  * <p>journal/watching-every-reading.md has the designs that this was weighed against.
  */
 public final class ReplacedReadings {
+    /** These do not travel in a merge. So its donor stays sealed for this long, in which a watch searches twice. */
+    public static final long LEAST_SEALED_NANOS = 1_000_000_000;
+
     static final int MOST_KEPT = 8_192;
 
     /** One that is kept, apart from the letters of its id. */

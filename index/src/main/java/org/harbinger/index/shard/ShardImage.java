@@ -86,6 +86,8 @@ public record ShardImage(StateHeader header, List<StoredSensor> rows, Collection
                 .setAwaitsActivation(state.awaitsActivation)
                 .setChange(state.table.change())
                 .setOldestChange(oldestChange)
+                .addAllPinFloors(
+                        new PinFloors(oldestChange, state.contents.pinFloors().later()).later())
                 .setTime(state.time)
                 .setCompared(state.compared)
                 .setRelearnt(state.relearnt)
@@ -105,18 +107,20 @@ public record ShardImage(StateHeader header, List<StoredSensor> rows, Collection
         state.partings.all().stream()
                 .filter(left -> holds(range, Cells.of(left.getLat(), left.getLon())))
                 .forEach(header::addPartings);
+        long toCell = state.time.hasAbsorbing() ? state.heldToCell() : range.getToCell();
         return () -> {
-            List<StoredSensor> rows = frozen.stored(range.getFromCell(), range.getToCell(), oldestChange);
+            List<StoredSensor> rows = frozen.stored(range.getFromCell(), toCell, oldestChange);
             return new ShardImage(header.setRows(rows.size()).build(), rows, fences);
         };
     }
 
-    /** What a split's child adopts: the range from {@code atCell} up, which the parent has sealed. As {@link #capture}. */
+    /** What a split's child adopts, or a merge's lower shard absorbs: the range from {@code atCell} up, which the parent has sealed. As {@link #capture}. */
     static Supplier<ShardImage> childOf(ShardState parent, long atCell) {
         ShardInfo range = ShardInfo.newBuilder()
                 .setFromCell(atCell)
                 .setToCell(parent.contents.toCell())
                 .setWritableToCell(atCell)
+                .addAllSuccessors(atCell == parent.contents.fromCell() ? parent.contents.successors() : List.of())
                 .build();
         Supplier<ShardImage> captured = capture(parent, range, parent.contents.oldestChange());
         long change = parent.table.change() + CHANGES_LEFT_TO_PARENT;
@@ -160,6 +164,7 @@ public record ShardImage(StateHeader header, List<StoredSensor> rows, Collection
         state.table.publish(header.getChange());
         state.table.indexAll();
         state.contents.forecaster().finishImport();
+        state.setWritableToCell(state.writableToCell);
         if (!header.getPlanner().isEmpty()) {
             state.contents.planner().importState(header.getPlanner().toByteArray());
         }
@@ -189,7 +194,7 @@ public record ShardImage(StateHeader header, List<StoredSensor> rows, Collection
     }
 
     /** Reads what {@link #toBytes} gave. */
-    static ShardImage of(ByteString bytes) {
+    public static ShardImage of(ByteString bytes) {
         try {
             return Objects.requireNonNull(read(bytes.newInput()));
         } catch (IOException e) {

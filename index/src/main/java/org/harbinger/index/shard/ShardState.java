@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.harbinger.api.Attributes;
@@ -117,7 +118,9 @@ public final class ShardState {
                 info.getFromCell(),
                 info.getToCell(),
                 info.getSuccessorsList(),
-                header.getOldestChange(),
+                new PinFloors(header.getOldestChange(), header.getPinFloorsList()),
+                new AtomicInteger(
+                        header.getTime().getAbsorbing().getToCell() > info.getToCell() ? 0 : Contents.NO_GUESTS),
                 table,
                 forecaster,
                 planner,
@@ -168,6 +171,11 @@ public final class ShardState {
         return writableToCell;
     }
 
+    /** The cells whose sensors are in the table end at this one. */
+    long heldToCell() {
+        return Math.max(contents.toCell(), time.getAbsorbing().getToCell());
+    }
+
     /** The part of a sensor's budget that is for reads. */
     public int readsPerHour(int slot) {
         return hasArms()
@@ -195,12 +203,24 @@ public final class ShardState {
         return (!unanchored.isEmpty() && !time.getRecovering()) || time.getHasUnrecordedMoves();
     }
 
-    /** Whether the slot's ledger and reading may change here: it is live, and neither leaving nor being split off. */
+    /** Whether the slot's ledger and reading may change here: it is live, and neither leaving nor changing shards with its range. */
     public boolean owns(int slot) {
         return slot != SensorTable.NO_SLOT
                 && table.isLive(slot)
                 && !table.has(slot, SensorTable.FROZEN)
-                && (writableToCell == contents.toCell() || isWritable(table.cell(slot)));
+                && (writableToCell == heldToCell() || isWritable(table.cell(slot)));
+    }
+
+    /**
+     * Moves the end of the writable range, which seals or opens the rest. Sealed sensors have no part in what the others learn, so that
+     * what a split's parent keeps is the same whether a replica builds it at the seal or at the drop.
+     */
+    void setWritableToCell(long cell) {
+        writableToCell = cell;
+        boolean isSealed = cell < contents.toCell() && !awaitsActivation && !time.hasAbsorbing();
+        if (uses(ClusterVersion.RELEASE_0_5)) {
+            contents.forecaster().setApart(slot -> isSealed && table.cell(slot) >= cell);
+        }
     }
 
     public boolean isWritable(long cell) {
@@ -233,6 +253,7 @@ public final class ShardState {
                 .filter(table::isLive)
                 .forEach(slot -> ReadingOrder.withholdIfDisputed(this, slot));
         contents.forecaster().learnBy(learningRules());
+        setWritableToCell(writableToCell);
     }
 
     void takeSaferRules() {

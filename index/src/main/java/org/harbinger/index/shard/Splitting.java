@@ -1,7 +1,5 @@
 package org.harbinger.index.shard;
 
-import org.harbinger.index.shard.wire.RowStatus;
-import org.harbinger.index.shard.wire.AppliedOrBuilder;
 import com.google.protobuf.ByteString;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -9,8 +7,10 @@ import org.harbinger.cluster.StateMachine;
 import org.harbinger.index.shard.wire.Activate;
 import org.harbinger.index.shard.wire.Adopt;
 import org.harbinger.index.shard.wire.Applied;
+import org.harbinger.index.shard.wire.AppliedOrBuilder;
 import org.harbinger.index.shard.wire.Command;
 import org.harbinger.index.shard.wire.Piece;
+import org.harbinger.index.shard.wire.RowStatus;
 import org.harbinger.index.shard.wire.Seal;
 import org.harbinger.index.shard.wire.ShardInfo;
 import org.harbinger.index.shard.wire.Successor;
@@ -18,7 +18,7 @@ import org.harbinger.runtime.Loop;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A replica's side of a split. Each step copies half a shard, which on the loop would hold up the reads of every group
+ * A replica's side of a split, and a donor's side of a merge. Each step copies half a shard, which on the loop would hold up the reads of every group
  * there. So each copy is made in the background, and only a command that cannot wait for one makes it on the loop.
  * Either way the state is the same. For the group's loop.
  */
@@ -61,7 +61,8 @@ final class Splitting {
                 || command.hasObserve()
                 || (Registrar.takes(command)
                         && result.getRowsList().stream()
-                                .noneMatch(row -> row.getStatus() == RowStatus.ROW_STATUS_WRONG_SHARD));
+                                .noneMatch(row -> row.getStatus() == RowStatus.ROW_STATUS_WRONG_SHARD
+                                        || row.getOvertakenBy() != 0));
     }
 
     /** Its sender repeats it until the child has had its own, so to start the image again would hold up both. */
@@ -73,8 +74,13 @@ final class Splitting {
     void seal(ShardState parent, Seal seal, boolean leading, Applied.Builder result) {
         long atCell = seal.getAtCell();
         long toCell = parent.contents.toCell();
-        if (parent.writableToCell == toCell && parent.contents.fromCell() < atCell && atCell < toCell) {
-            parent.writableToCell = atCell;
+        long fromCell = parent.contents.fromCell();
+        boolean fits = seal.getWhole()
+                ? atCell == fromCell && atCell < parent.writableToCell && !parent.time.getHasUnrecordedMoves()
+                : parent.writableToCell == toCell && fromCell < atCell && atCell < toCell;
+        if (fits && !parent.time.hasAbsorbing()) {
+            parent.setWritableToCell(atCell);
+            handover = null;
             remainder = new Rebuild(context, loop, captureBelow(parent, atCell), _ -> {});
         }
         if (!leading || !isSealedAt(parent, atCell)) {
@@ -84,7 +90,8 @@ final class Splitting {
             handover = new OutgoingImage(context, ShardImage.childOf(parent, atCell));
         }
         Piece piece = handover.piece(seal.getWanted(), context.clock().monotonicNanos());
-        // A Drop that found the remainder unfinished would build it on the loop. Followers began theirs at the same time.
+        // A Drop that found the remainder unfinished would build it on the loop. Followers began theirs at the same
+        // time.
         if (piece != null && (remainder == null || remainder.built() != null)) {
             result.setPiece(piece);
         }
@@ -195,7 +202,10 @@ final class Splitting {
     }
 
     private static boolean isSealedAt(ShardState parent, long atCell) {
-        return !parent.awaitsActivation && atCell == parent.writableToCell && atCell < parent.contents.toCell();
+        return !parent.awaitsActivation
+                && !parent.time.hasAbsorbing()
+                && atCell == parent.writableToCell
+                && atCell < parent.contents.toCell();
     }
 
     private static Supplier<ShardImage> captureBelow(ShardState parent, long atCell) {

@@ -87,6 +87,13 @@ final class TableCompaction {
         rebuild = null;
     }
 
+    /** A merge has brought departure records with another shard's numbers, so all must last from now. */
+    void renumbered() {
+        marks.clear();
+        expiredChange = 0;
+        expiredSlots = 0;
+    }
+
     /** Any thread. */
     void renewPin(long change) {
         renewedChange.accumulateAndGet(change, Math::min);

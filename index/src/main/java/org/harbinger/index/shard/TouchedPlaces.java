@@ -51,6 +51,7 @@ public final class TouchedPlaces implements LongPredicate {
             case FREEZE -> departures(table, command.getFreeze().getRowsList());
             case DEPART -> departures(table, command.getDepart().getRowsList());
             case SEAL -> new long[0]; // It stops only writes.
+            case ABSORB -> command.getAbsorb().hasRows() ? new long[0] : null; // No search shows those yet.
             default -> null;
         };
     }

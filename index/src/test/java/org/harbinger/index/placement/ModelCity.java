@@ -3,12 +3,16 @@ package org.harbinger.index.placement;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.harbinger.api.ClusterVersion;
+import org.harbinger.api.Family;
+import org.harbinger.api.Kind;
 import org.harbinger.core.geo.Cells;
 import org.harbinger.index.metadata.Entries;
 import org.harbinger.index.metadata.Server;
@@ -19,6 +23,7 @@ import org.harbinger.index.metadata.wire.Delta;
 import org.harbinger.index.metadata.wire.Entry;
 import org.harbinger.index.metadata.wire.GroupEntry;
 import org.harbinger.index.metadata.wire.ShardEntry;
+import org.harbinger.index.placement.wire.Heartbeat;
 
 /**
  * Placement on a map alone, with each split and move finished before the next round. Sensors of one kind lie in
@@ -27,6 +32,10 @@ import org.harbinger.index.metadata.wire.ShardEntry;
 final class ModelCity {
     private static final String KIND = "bike-dock";
     private static final int SENSORS_A_POINT = 500;
+    private static final Heartbeat FINALIZED = Heartbeat.newBuilder()
+            .setServer("none")
+            .setVersion(ClusterVersion.RELEASE_0_5.number())
+            .build();
 
     private final Random random;
     private final int zones;
@@ -36,6 +45,8 @@ final class ModelCity {
     private Topology topology = Topology.EMPTY;
     private long nowNanos;
     private double noise;
+    private boolean finalized;
+    private final MergePolicy merges = new MergePolicy();
 
     /** Replicas copied so far by moves, and rounds that changed something. */
     int copies;
@@ -72,6 +83,46 @@ final class ModelCity {
 
     void drain(String server) {
         write(List.of(Entries.of(topology.requireServer(server).withDraining(true))));
+    }
+
+    /** From now on shards may be large, and may merge. */
+    void finalizeUpgrade() {
+        finalized = true;
+        write(List.of(Entries.of(new Kind(KIND, "bikes", Family.COUNT, 0, 900))));
+    }
+
+    /** Lets time pass, and then merges and balances until nothing is due. Gives the number of merges. */
+    int mergeAfter(long nanos) {
+        merges.watch(layout(), nowNanos);
+        nowNanos += nanos;
+        for (int count = 0; ; count++) {
+            merges.watch(layout(), nowNanos);
+            List<Entry> beginning = merges.next(layout(), List.of(), nowNanos);
+            if (beginning.isEmpty()) {
+                return count;
+            }
+            GroupEntry.Builder lower = beginning.get(1).getGroup().toBuilder();
+            lower.getShardBuilder()
+                    .setToCell(beginning.getFirst().getGroup().getShard().getToCell());
+            write(List.of(Entries.of(lower), Entries.deleted(beginning.getFirst())));
+            settle();
+        }
+    }
+
+    /** The sensors of each shard. */
+    IntSummaryStatistics shardSizes() {
+        return topology.shardsOf(KIND).stream()
+                .mapToInt(shard -> pointsOf(topology.group(shard.group())).size() * SENSORS_A_POINT)
+                .summaryStatistics();
+    }
+
+    /** The same as {@link #peak}, for what servers lead. */
+    double leadingPeak() {
+        PlacementDraft layout = layout();
+        var burdens = layout.available().stream()
+                .mapToDouble(layout.burdens()::leading)
+                .summaryStatistics();
+        return burdens.getMax() / burdens.getAverage();
     }
 
     /** As when another server comes to lead the metadata. */
@@ -239,7 +290,9 @@ final class ModelCity {
                             0,
                             0));
         }
-        return new PlacementDraft(topology, loads, _ -> true);
+        return finalized
+                ? new PlacementDraft(topology, loads, _ -> true, List.of(FINALIZED))
+                : new PlacementDraft(topology, loads, _ -> true);
     }
 
     private void write(List<Entry> entries) {

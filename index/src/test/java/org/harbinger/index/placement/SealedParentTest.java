@@ -46,7 +46,10 @@ class SealedParentTest {
         enter(server, idle);
         cluster.await(replicas.create(child.getId(), GroupRole.of(child).descriptor(), members, TIMEOUT));
         cluster.await(replicas.submit(
-                parent.getId(), members, Split.seal(child).build().toByteString(), TIMEOUT));
+                parent.getId(),
+                members,
+                Split.seal(child, before.version()).build().toByteString(),
+                TIMEOUT));
         cluster.runSeconds(3);
         enter(server, half);
         var removal = cluster.node(server).registry().delete(sensors.getFirst().id());

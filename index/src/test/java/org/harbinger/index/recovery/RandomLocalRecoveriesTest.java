@@ -38,6 +38,16 @@ class RandomLocalRecoveriesTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void shouldKeepEveryWriteThatItAcknowledgesMeanwhile(long seed) {
+        run(seed, false);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void shouldDoTheSameWhileShardsMerge(long seed) {
+        run(seed, true);
+    }
+
+    private void run(long seed, boolean merges) {
         random = new Random(seed * 7_919 + 3);
         cluster = TestCluster.withThreeCopies(seed, 6 + random.nextInt(3));
         traffic = new Traffic(cluster, random);
@@ -45,6 +55,7 @@ class RandomLocalRecoveriesTest {
         cluster.runSeconds(Traffic.WRITE_MILLIS / 1_000);
         cluster.settle();
 
+        traffic.merges = merges;
         lose();
         recover();
 

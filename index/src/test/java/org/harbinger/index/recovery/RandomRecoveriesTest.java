@@ -19,6 +19,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Sensor;
+import org.harbinger.index.Merges;
 import org.harbinger.index.Minorities;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.TestCluster.Transmission;
@@ -50,6 +51,8 @@ class RandomRecoveriesTest {
     /** Whether a write that is acknowledged now may be held only by servers that will be lost. */
     private boolean atRisk;
 
+    private boolean merges;
+
     static LongStream seeds() {
         long first = Long.getLong("recoveries.first", 0);
         return LongStream.range(first, first + Long.getLong("recoveries.seeds", 12));
@@ -68,6 +71,15 @@ class RandomRecoveriesTest {
     void shouldDoTheSameWithFiveCopies(long seed) {
         random = new Random(seed * 7_919 + 1);
         cluster = new TestCluster(seed, 5 + random.nextInt(4));
+        loseAndRecoverTwice();
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void shouldDoTheSameWhileShardsMerge(long seed) {
+        random = new Random(seed * 7_919 + 2);
+        cluster = TestCluster.withThreeCopies(seed, 3 + random.nextInt(4));
+        merges = true;
         loseAndRecoverTwice();
     }
 
@@ -208,6 +220,11 @@ class RandomRecoveriesTest {
                     cluster.startSearch(anyServer(), TestCluster.verifying(sensors.get(random.nextInt(SENSORS))));
                 case 3, 4, 5, 6, 7, 8 -> search();
                 case 9, 10, 11, 12, 13, 14, 15, 16 -> write("d" + random.nextInt(WRITTEN));
+                case 17, 18, 19, 20 -> {
+                    if (merges && atRisk) {
+                        Merges.beginAny(cluster, anyServer(), random);
+                    }
+                }
                 default -> {}
             }
             cluster.sim.runFor(Duration.ofMillis(Math.min(25, left)));

@@ -17,6 +17,7 @@ import org.harbinger.api.Query;
 import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
 import org.harbinger.api.WatchEvent;
+import org.harbinger.index.Merges;
 import org.harbinger.index.TestCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -104,6 +105,29 @@ class BriefChangesTest {
         cluster.runSeconds(1);
 
         assertThat(cluster.node().topology().shardsOf(TestCluster.KIND)).hasSizeGreaterThan(4);
+        assertThat(watch.words).filteredOn("yes 20"::equals).hasSize(100);
+        assertThat(watch.words).containsOnly("yes 20", "no");
+    }
+
+    @Test
+    void soDoesOneWhoseShardMergesMeanwhile() {
+        start(new TestCluster(2, 3));
+        cluster.register(400);
+        cluster.settle();
+        cluster.await(cluster.admin().changeSettings(settings -> settings.withShardSensors(1_000)));
+        Heard watch = new Heard("s1", HERE);
+        Random random = new Random(1);
+
+        for (int round = 0; round < 100; round++) {
+            if (round % 7 == 0) {
+                Merges.beginAny(cluster, "s0", random);
+            }
+            push(20, 0);
+            cluster.sim.runFor(Duration.ofMillis(310));
+        }
+        cluster.runSeconds(1);
+
+        assertThat(cluster.node().topology().shardsOf(TestCluster.KIND)).hasSize(1);
         assertThat(watch.words).filteredOn("yes 20"::equals).hasSize(100);
         assertThat(watch.words).containsOnly("yes 20", "no");
     }

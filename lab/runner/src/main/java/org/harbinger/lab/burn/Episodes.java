@@ -49,6 +49,7 @@ final class Episodes {
         }
         fleet.noteCreation();
         plan.episodes().forEach(this::schedule);
+        Merges.schedule(replay, plan, this::at, log);
         MixedReleases.schedule(replay, plan, operator::hasSeenHealth, this::at, log);
     }
 

@@ -61,6 +61,7 @@ record Replicated(SortedMap<String, Message> pieces) {
                         .clearCompared()
                         .clearMovers()
                         .clearOldestChange()
+                        .clearPinFloors()
                         .clearRows()
                         .build());
         for (int left = header.getRows(); left > 0; left--) {

@@ -23,7 +23,7 @@ final class Workload {
     private static final int SENSORS_A_WRITE = 2;
 
     /** Half of the sensors send uplinks in the seeds of these millions. Others keep the plans that they had. */
-    private static final List<Long> UPLINK_MILLIONS = List.of(15L, 17L, 25L, 27L);
+    private static final List<Long> UPLINK_MILLIONS = List.of(12L, 15L, 17L, 22L, 25L, 27L);
 
     /** Apps also ask about polygons and routes in the seeds of these millions. */
     private static final List<Long> SHAPE_MILLIONS = List.of(18L, 28L);
@@ -32,12 +32,19 @@ final class Workload {
     private static final List<Long> LATER_MILLIONS = List.of(16L, 26L);
 
     /** Apps also keep watches open in the seeds of these millions. */
-    private static final List<Long> WATCH_MILLIONS = List.of(17L, 19L, 27L, 29L);
+    private static final List<Long> WATCH_MILLIONS = List.of(12L, 17L, 19L, 22L, 27L, 29L);
 
     /** In the seeds of these millions, some sensors send every change, some sleep, and some have a daily limit. */
     private static final List<Long> DEVICE_MILLIONS = List.of(14L, 24L);
 
+    /** In the seeds of these millions, shards also merge. */
+    private static final List<Long> MERGE_MILLIONS = List.of(12L, 13L, 22L, 23L, 33L);
+
     private Workload() {}
+
+    static boolean hasMerges(long seed) {
+        return MERGE_MILLIONS.contains(seed / 1_000_000);
+    }
 
     static boolean hasWatches(long seed) {
         return WATCH_MILLIONS.contains(seed / 1_000_000);
