@@ -89,6 +89,23 @@ test("leaves a server that says it is slow", async (context) => {
   assert.deepEqual(asked, { a: 1, b: 29 });
 });
 
+for (const [farMs, home] of /** @type {const} */ ([
+  [30, "a"],
+  [3, "b"],
+])) {
+  test(`after a failover to a server ${farMs} ms away, it ends up at ${home}`, async (context) => {
+    const { client, replyMs, statuses, asked, timed, warmUp } = cluster(context);
+    replyMs.b = farMs;
+    statuses.a = 503;
+    await warmUp();
+    statuses.a = 200;
+    for (let spentMs = 0; spentMs < 3000; ) spentMs += await timed(client.search(NO_WAIT));
+    asked.a = asked.b = 0;
+    await warmUp();
+    assert.equal(asked[home], 30);
+  });
+}
+
 test("takes a slow network for normal", async (context) => {
   const { replyMs, asked, warmUp } = cluster(context);
   replyMs.a = replyMs.b = 700;

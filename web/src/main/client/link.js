@@ -3,6 +3,7 @@
 const RACES_TO_LOSE = 3;
 const QUIET_MS = 200;
 const LEAST_PING_PATIENCE_MS = 60;
+const TIMING_PATIENCE_MS = 1000;
 
 /**
  * What a client knows of one server. A search that may wait for sensors cannot tell a slow reply from none. So it watches
@@ -51,6 +52,24 @@ export class Link {
     this.#lostInARow = 0;
   }
 
+  /** The time of a health check on an open connection, or infinity. */
+  async roundTripMs() {
+    const signal = AbortSignal.timeout(TIMING_PATIENCE_MS);
+    try {
+      await this.#ping(signal);
+      const askedMs = performance.now();
+      await this.#ping(signal);
+      return performance.now() - askedMs;
+    } catch {
+      return Infinity;
+    }
+  }
+
+  /** @param {AbortSignal} signal */
+  #ping(signal) {
+    return fetch(`${this.url}/healthz`, { method: "HEAD", mode: "no-cors", cache: "no-store", signal });
+  }
+
   #desert() {
     for (const leave of this.#watchers) leave();
     this.#watchers.clear();
@@ -67,9 +86,7 @@ export class Link {
       this.#checking = true;
       const signal = AbortSignal.timeout(Math.ceil(Math.max(this.#lateMs(), LEAST_PING_PATIENCE_MS)));
       // Only silence counts. A server that has gone fails the searches themselves.
-      await fetch(`${this.url}/healthz`, { method: "HEAD", mode: "no-cors", cache: "no-store", signal }).catch(
-        () => {},
-      );
+      await this.#ping(signal).catch(() => {});
       this.#checking = false;
       if (signal.aborted && this.heardMs < askedMs) this.#desert();
     }

@@ -2,6 +2,7 @@
 import { Budget, HEDGE, RETRY, SECOND_OPINION } from "./budget.js";
 import { nowMs } from "./clock.js";
 import { GenerationFence } from "./generations.js";
+import { Homing } from "./homing.js";
 import { Latency } from "./latency.js";
 import { Link } from "./link.js";
 import { Pacer } from "./pacer.js";
@@ -56,10 +57,12 @@ export class Unanswered extends HarbingerError {
  */
 export class Servers {
   #links;
+  #homing;
   #headers;
   #patienceMs;
   #timeoutMs;
   #preferred = 0;
+  #homecomings = 0;
   /** @type {number | undefined} The last server that a read asked in vain, unless one has had a complete answer since. */
   #lastInVain;
   #latency = new Latency();
@@ -75,6 +78,7 @@ export class Servers {
   constructor(urls, { apiKey, patienceMs, timeoutMs = 5000 }) {
     if (urls.length === 0) throw new TypeError("give at least one server's URL");
     this.#links = urls.map((url) => new Link(new URL(url).href.replace(/\/$/, ""), () => this.#lateMs()));
+    this.#homing = new Homing(this.#links);
     this.#headers = new Headers(apiKey ? { "X-Api-Key": apiKey } : {});
     this.#patienceMs = patienceMs === undefined ? undefined : milliseconds("patienceMs", patienceMs);
     this.#timeoutMs = milliseconds("timeoutMs", timeoutMs);
@@ -99,6 +103,7 @@ export class Servers {
     try {
       const arrival = await this.#race({ ...request, signal }, heldFromMs + request.waitMs + this.#timeoutMs, deserted);
       this.#budget.answered();
+      this.#goHome();
       return arrival;
     } catch (error) {
       if (error instanceof HarbingerError && error.status === 429) {
@@ -113,6 +118,13 @@ export class Servers {
     }
   }
 
+  async #goHome() {
+    const nearer = await this.#homing.nearerThan(this.#preferred);
+    if (nearer === undefined) return;
+    this.#preferred = nearer;
+    this.#homecomings++;
+  }
+
   /**
    * @param {Request & {signal: AbortSignal}} request
    * @param {number} deadlineMs
@@ -124,6 +136,7 @@ export class Servers {
     const startMs = performance.now();
     const count = this.#links.length;
     const first = this.#preferred;
+    const homecomings = this.#homecomings;
     let last = this.#lastInVain === undefined || (this.#lastInVain + 1) % count === first ? first : this.#lastInVain;
     let askedAnother = false;
     // Once `deserted` has resolved it ends every wait at once, so it may end only one.
@@ -176,7 +189,9 @@ export class Servers {
           continue;
         }
       } else if (outcome.complete) {
-        this.#preferred = (outcome.server + (outcome.headers.has("Harbinger-Slow") ? 1 : 0)) % count;
+        // A read that was under way at the far server must not take the client back there.
+        if (homecomings === this.#homecomings)
+          this.#preferred = (outcome.server + (outcome.headers.has("Harbinger-Slow") ? 1 : 0)) % count;
         this.#lastInVain = undefined;
         this.#links[outcome.server].wonRace();
         if (request.waitMs === 0) this.#latency.add(outcome.tookMs);

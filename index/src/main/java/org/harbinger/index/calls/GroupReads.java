@@ -1,5 +1,6 @@
 package org.harbinger.index.calls;
 
+import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
@@ -24,6 +25,9 @@ import org.harbinger.index.metadata.wire.GroupRead;
  */
 public final class GroupReads<R extends MessageLite> {
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+    /** Below this a round trip is not worth saving. It is above those between the zones of one site. */
+    private static final long FAR_ROUND_NANOS = Duration.ofMillis(8).toNanos();
 
     /** The servers that have not answered since they were last asked. They may be dead, and are asked last. */
     private final Set<String> awaited = ConcurrentHashMap.newKeySet();
@@ -50,6 +54,22 @@ public final class GroupReads<R extends MessageLite> {
                 service.number(),
                 (from, bytes) ->
                         readLocally(Futures.parse(GroupRead.parser(), bytes)).thenApply(MessageLite::toByteString));
+    }
+
+    /** Whether this server has the replica, and its reads have lately taken long to confirm. */
+    public static boolean isFar(@Nullable Group local) {
+        return local != null && local.usualRoundNanos() > FAR_ROUND_NANOS;
+    }
+
+    /**
+     * Reads the local replica with no round trip, or gives null. Where rounds {@linkplain #isFar take long}, it has the replica ask for a
+     * lease with its next one. Commits then wait for that replica for some seconds, so this is not for bulk reads.
+     */
+    public @Nullable CompletableFuture<R> underLease(long groupId, MessageLite request) {
+        Group group = replicas.local(groupId);
+        return group == null || !isFar(group) || group.readNow(_ -> true) == null
+                ? null
+                : CompletableFuture.supplyAsync(() -> answer.apply(group.machine(), request.toByteString()), group.loop());
     }
 
     /** Asks the local replica, then each of {@code servers}, until one answers. Fails as the last one did. */

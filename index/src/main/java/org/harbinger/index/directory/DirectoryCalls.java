@@ -1,5 +1,7 @@
 package org.harbinger.index.directory;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import com.google.protobuf.Parser;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -38,6 +40,11 @@ final class DirectoryCalls {
 
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
+    private static final long FINISH_PATIENCE_NANOS = Duration.ofMillis(500).toNanos();
+
+    /** By id, each for {@link #FINISH_PATIENCE_NANOS} at most. */
+    private final Map<String, CompletableFuture<?>> finishing = new ConcurrentHashMap<>();
+
     private final Replicas replicas;
     private final MetadataCache metadata;
     private final Executor background;
@@ -58,12 +65,28 @@ final class DirectoryCalls {
 
     /** The current row of each id. */
     CompletableFuture<List<Row>> rows(List<String> ids, RetryDeadline deadline) {
-        return scatter(
-                ids,
-                id -> id,
-                deadline,
-                (partition, batch) -> read(
-                        partition, DirectoryRead.newBuilder().addAllIds(batch).build()));
+        CompletableFuture<?> finish = ids.size() == 1 ? finishing.get(ids.getFirst()) : null;
+        return finish == null ? rowsNow(ids, deadline) : finish.thenCompose(_ -> rowsNow(ids, deadline));
+    }
+
+    private CompletableFuture<List<Row>> rowsNow(List<String> ids, RetryDeadline deadline) {
+        return scatter(ids, id -> id, deadline, (partition, batch) -> {
+            DirectoryRead read = DirectoryRead.newBuilder().addAllIds(batch).build();
+            CompletableFuture<Rows> leased = ids.size() == 1 ? reads.underLease(groupOf(partition).getId(), read) : null;
+            return leased == null ? read(partition, read) : leased.thenApplyAsync(Rows::getRowsList, background);
+        });
+    }
+
+    /**
+     * Commits the end of a row's intent, and lets its caller go on meanwhile. If that fails, the next reader of the row or the {@link
+     * IntentSweeper} does it. A look at that id from this server first waits a little for it, so as not to repeat the whole handover.
+     */
+    void finishLater(Row row, RetryDeadline deadline) {
+        CompletableFuture<?> ended = CompletableFuture.anyOf(
+                commit(DirectoryCommand.Step.STEP_FINISH, List.of(row), deadline).handle((_, _) -> true),
+                Futures.after(metadata.loop(), FINISH_PATIENCE_NANOS));
+        finishing.put(row.getId(), ended);
+        ended.thenRun(() -> finishing.remove(row.getId(), ended));
     }
 
     /** Up to {@code limit} rows of a partition, in order of number. Tries once. */

@@ -47,7 +47,8 @@ import org.jspecify.annotations.Nullable;
  *       sequence number and model.
  *   <li>Save those: at its new home, or in the directory as a tombstone.
  *   <li>Depart from the old home. Until then both list it, and searches keep the higher version.
- *   <li>Finish the intent.
+ *   <li>Finish the intent. Where commits are slow, the writer of a single sensor that stays in its shard does not wait for this.
+ *       The intent and the shard both have the write by then, and every reader of an open intent finishes it.
  * </ol>
  *
  * <p>Every step names the intent's epoch and is ignored once overtaken. So any number of servers may carry out one
@@ -56,6 +57,9 @@ import org.jspecify.annotations.Nullable;
 final class Handover {
     private static final RowResult OUTDATED =
             RowResult.newBuilder().setStatus(RowStatus.ROW_STATUS_OUTDATED).build();
+
+    /** A quicker write waits for its last step, since a request that meets an open intent takes far longer than that step. */
+    private static final long SLOW_WRITE_MILLIS = 25;
 
     private final DirectoryCalls directory;
     private final ShardCalls shards;
@@ -83,13 +87,19 @@ final class Handover {
         List<Row> open = rows.stream().filter(Row::hasIntent).toList();
         List<Row> outdated = open.stream().filter(row -> row.getEpoch() < floor).toList();
         return outdated.isEmpty()
-                ? finish(open, topology.epoch(), _ -> false, deadline)
+                ? finish(open, topology.epoch(), _ -> false, false, deadline)
                 : directory.leap(outdated, floor, deadline).thenCompose(_ -> finishAsTheyAreNow(open, deadline));
     }
 
-    /** The same, with a look at the directory less, for one who had the metadata {@code before} the intents were recorded. */
+    /** The same, with a look at the directory less, for the writer, who had the metadata {@code before} the intents were recorded. */
     CompletableFuture<Void> finish(List<Row> rows, Topology before, RetryDeadline deadline) {
-        return finish(rows, before.epoch(), group -> before.group(group) != null, deadline);
+        boolean mayLeaveOpen = rows.size() == 1 && mayStayOpen(rows.getFirst());
+        return finish(rows, before.epoch(), group -> before.group(group) != null, mayLeaveOpen, deadline);
+    }
+
+    /** Nothing else may wait for the row to settle, as the old shard does after a move. */
+    private static boolean mayStayOpen(Row row) {
+        return row.getIntent().hasTarget() && !leavesHome(row);
     }
 
     private CompletableFuture<Void> finishAsTheyAreNow(List<Row> rows, RetryDeadline deadline) {
@@ -99,7 +109,7 @@ final class Handover {
     }
 
     private CompletableFuture<Void> finish(
-            List<Row> rows, long epoch, LongPredicate olderGroups, RetryDeadline deadline) {
+            List<Row> rows, long epoch, LongPredicate olderGroups, boolean mayLeaveOpen, RetryDeadline deadline) {
         requireNoRecovery(epoch);
         List<Row> arriving =
                 rows.stream().filter(row -> row.getIntent().hasTarget()).toList();
@@ -111,6 +121,10 @@ final class Handover {
                         .thenCombine(keep(removed, carried, deadline), (overtaken, _) -> overtaken))
                 .thenCompose(overtaken -> {
                     requireNoRecovery(epoch);
+                    if (mayLeaveOpen && overtaken.isEmpty() && deadline.arrival().waitedMillis() >= SLOW_WRITE_MILLIS) {
+                        directory.finishLater(nameOf(rows.getFirst()).build(), deadline);
+                        return Futures.done();
+                    }
                     return complete(
                                     rows.stream()
                                             .filter(row -> !overtaken.containsKey(row))

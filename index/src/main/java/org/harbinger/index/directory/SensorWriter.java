@@ -1,5 +1,6 @@
 package org.harbinger.index.directory;
 
+import java.util.function.Supplier;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -180,8 +181,11 @@ final class SensorWriter {
         /** For each id whose intent has been sent, the epoch that the first would have given its row. */
         private final Map<String, Long> intended = new HashMap<>();
 
-        Call(RetryDeadline deadline) {
+        private final Supplier<CompletableFuture<Admission>> admission;
+
+        Call(RetryDeadline deadline, int rows) {
             this.deadline = deadline;
+            this.admission = rows == 1 ? tickets.admitSoon(deadline) : () -> tickets.admit(deadline);
             tickets.prepare(deadline);
         }
 
@@ -237,7 +241,7 @@ final class SensorWriter {
 
     /** Saves sensors with distinct ids, but those that cannot be laid over what is registered. */
     CompletableFuture<List<Outcome>> put(List<SensorWrite> sensors, RetryDeadline deadline) {
-        Call call = new Call(deadline);
+        Call call = new Call(deadline, sensors.size());
         return deadline.untilAll(
                 sensors,
                 CONTENDED,
@@ -270,7 +274,7 @@ final class SensorWriter {
 
     private CompletableFuture<Saved> changeBy(
             String id, int givenFields, BiFunction<Registered, Found, Plan> planner, RetryDeadline deadline) {
-        Call call = new Call(deadline);
+        Call call = new Call(deadline, 1);
         return deadline.retry(() -> resolver.resolve(List.of(id), false, deadline)
                 .thenCompose(found -> {
                     Registered old = found.getFirst().sensor();
@@ -317,7 +321,7 @@ final class SensorWriter {
 
     private CompletableFuture<List<Outcome>> restoreAsTheyAre(
             List<BackedUp> sensors, boolean own, long seqFloor, RetryDeadline deadline) {
-        Call call = new Call(deadline);
+        Call call = new Call(deadline, sensors.size());
         return deadline.untilAll(
                         sensors,
                         CONTENDED,
@@ -362,7 +366,7 @@ final class SensorWriter {
 
     /** Removes a sensor, and says whether it was registered at some time during the call. */
     CompletableFuture<Boolean> remove(String id, RetryDeadline deadline) {
-        Call call = new Call(deadline);
+        Call call = new Call(deadline, 1);
         AtomicBoolean existed = new AtomicBoolean();
         return deadline.retry(() -> resolver.resolve(List.of(id), false, deadline)
                 .thenCompose(all -> {
@@ -392,12 +396,12 @@ final class SensorWriter {
         return tryAll(
                 found,
                 found.stream().map(one -> Plan.of(one, null, HeapRoom.NONE)).toList(),
-                new Call(deadline));
+                new Call(deadline, found.size()));
     }
 
     /** Carries out the plan for each row that was found; gives no result where that has changed since. */
     private CompletableFuture<List<Optional<Outcome>>> tryAll(List<Found> found, List<Plan> plans, Call call) {
-        return tickets.admit(call.deadline)
+        return call.admission.get()
                 .thenComposeAsync(admission -> tryAll(found, plans, admission, call), background);
     }
 

@@ -14,7 +14,7 @@ import org.harbinger.index.metadata.Recoveries;
 import org.harbinger.index.shard.wire.SensorDetail;
 
 /**
- * Lets a listing read past the intents that cannot be finished, as when the disks are full. No such write has been acknowledged. Its
+ * Lets a listing read past the intents that cannot be finished, as when the disks are full. Such a write is acknowledged only once it is placed. Its
  * sensor is as the new home has it if it has been placed there, and otherwise as the old home has it, which is what a search shows too.
  */
 record UnfinishedWrites(DirectoryCalls directory, ShardCalls shards, Handover handover, MetadataCache metadata) {

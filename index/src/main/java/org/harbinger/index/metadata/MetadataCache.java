@@ -144,6 +144,13 @@ public final class MetadataCache {
         return refreshes.get();
     }
 
+    /** The same, at once if this server is far from the others and holds a lease: see {@link GroupReads#underLease}. */
+    CompletableFuture<Topology> refreshByLease() {
+        Watch since = Watch.newBuilder().setVersion(topology.version()).build();
+        CompletableFuture<Delta> leased = reads.underLease(Topology.METADATA_GROUP, since);
+        return leased == null ? refresh() : leased.thenApply(delta -> adopt(since, delta));
+    }
+
     /**
      * The same by the copies of all servers that may lead the metadata, since a leader's copy has each change that it has acknowledged.
      * That needs no leader and nobody's state loops, but fails unless every one of them answers.

@@ -1,5 +1,7 @@
 package org.harbinger.index.metadata;
 
+import org.harbinger.index.calls.GroupReads;
+import org.harbinger.cluster.GroupStatus;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -44,11 +46,31 @@ final class TicketCalls {
 
     /** Asks each way once. */
     CompletableFuture<IssuedTickets> issue(int count) {
-        AskTickets ask = AskTickets.newBuilder().setCount(count).build();
         List<String> members = metadata.hints();
         Group led = led();
-        CompletableFuture<IssuedTickets> reply = led != null ? issuer.issue(led, count) : askOthers(ask, members);
+        CompletableFuture<IssuedTickets> reply = led != null ? issuer.issue(led, count) : askFromHere(count, members);
         return replicas.unlessStuck(Topology.METADATA_GROUP, members, reply);
+    }
+
+    /** Where round trips are long, this server's replica confirms the issuer while the request travels. If it cannot, the issuer must. */
+    private CompletableFuture<IssuedTickets> askFromHere(int count, List<String> members) {
+        AskTickets ask = AskTickets.newBuilder().setCount(count).build();
+        Group local = replicas.local(Topology.METADATA_GROUP);
+        GroupStatus before = local != null && GroupReads.isFar(local) ? local.status() : null;
+        String leader = before == null ? null : before.leader();
+        if (local == null || before == null || leader == null || !new Way(leader, leader).equals(lastWay)) {
+            return askOthers(ask, members);
+        }
+        CompletableFuture<Boolean> stillLeads =
+                local.confirmRead().thenApplyAsync(_ -> local.status().term() == before.term(), local.loop());
+        return call(leader, ask.toBuilder().setAskerConfirms(true).setRelayed(true).build())
+                .thenCombine(stillLeads, (issued, leads) -> {
+                    if (!leads) {
+                        throw RetryDeadline.notYet("the metadata has a new leader");
+                    }
+                    return issued;
+                })
+                .exceptionallyCompose(_ -> askOthers(ask, members));
     }
 
     private CompletableFuture<IssuedTickets> askOthers(AskTickets ask, List<String> members) {
@@ -76,7 +98,7 @@ final class TicketCalls {
     private CompletableFuture<IssuedTickets> answer(AskTickets ask) {
         Group led = led();
         if (led != null) {
-            return issuer.issue(led, ask.getCount());
+            return ask.getAskerConfirms() ? issuer.issueUnconfirmed(led, ask.getCount()) : issuer.issue(led, ask.getCount());
         }
         String leader = leader();
         return leader == null || ask.getRelayed()

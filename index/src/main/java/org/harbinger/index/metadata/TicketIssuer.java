@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The issuer reserves a range of numbers in the metadata, above every earlier range, and hands them out from memory. Each
  * request makes a confirmed read of the metadata, which shows that no other server has reserved a range since. So the order
- * rests on no clock, and most tickets cost no write to a disk.
+ * rests on no clock, and most tickets cost no write to a disk. A server that asks from afar makes that read itself, at the same time.
  *
  * <p>The numbers also rise by one each microsecond. {@link Tickets} uses that for requests that carry no ticket.
  */
@@ -68,7 +68,16 @@ final class TicketIssuer {
 
     /** Issues {@code count} consecutive numbers, if {@code group}, this server's replica of the metadata, leads. Tries once. */
     CompletableFuture<IssuedTickets> issue(Group group, int count) {
-        return group.confirmRead()
+        return issueAfter(group.confirmRead(), group, count);
+    }
+
+    /** The same at once, for a caller that confirms this server's lead itself, by a read that begins after its request did. */
+    CompletableFuture<IssuedTickets> issueUnconfirmed(Group group, int count) {
+        return issueAfter(Futures.done(), group, count);
+    }
+
+    private CompletableFuture<IssuedTickets> issueAfter(CompletableFuture<?> confirmed, Group group, int count) {
+        return confirmed
                 .thenComposeAsync(
                         _ -> {
                             Topology seen = metadata.topology();

@@ -1,5 +1,8 @@
 package org.harbinger.index.metadata;
 
+import org.harbinger.index.calls.Futures;
+import org.harbinger.index.calls.GroupReads;
+import java.util.function.Supplier;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -48,6 +51,7 @@ public final class Tickets {
     private record Sample(TicketRange range, long nanos) {}
 
     private final Clock clock;
+    private final Replicas replicas;
     private final MetadataCache metadata;
     private final TicketCalls calls;
     /** The latest ranges in this server's metadata, oldest first. A request may have arrived before the last was reserved. */
@@ -55,6 +59,7 @@ public final class Tickets {
 
     public Tickets(Clock clock, Rpc rpc, Replicas replicas, MetadataCache metadata) {
         this.clock = clock;
+        this.replicas = replicas;
         this.metadata = metadata;
         this.calls = new TicketCalls(rpc, replicas, metadata, new TicketIssuer(clock, metadata));
         this.cached = List.of(new Sample(metadata.topology().tickets(), clock.monotonicNanos()));
@@ -89,14 +94,29 @@ public final class Tickets {
 
     /** Reads the metadata, and finds the request's order in it. The caller judges the token, and repeats this if it fails. */
     public CompletableFuture<Admission> admit(RetryDeadline deadline) {
+        return admit(deadline, metadata::refresh);
+    }
+
+    /**
+     * Gives what to call in place of {@link #admit}, for a write to one sensor. Where round trips are long, this server gets a lease on
+     * the metadata while the caller reads the sensor's row, and admitting then takes no round trip.
+     */
+    public Supplier<CompletableFuture<Admission>> admitSoon(RetryDeadline deadline) {
+        CompletableFuture<?> leased = GroupReads.isFar(replicas.local(Topology.METADATA_GROUP))
+                ? metadata.refreshByLease().handle((_, _) -> true)
+                : Futures.done();
+        return () -> leased.thenCompose(_ -> admit(deadline, metadata::refreshByLease));
+    }
+
+    private CompletableFuture<Admission> admit(RetryDeadline deadline, Supplier<CompletableFuture<Topology>> read) {
         RequestArrival arrival = deadline.arrival();
         String carried = arrival.terms().ticket();
         if (carried != null) {
-            return metadata.refresh()
+            return read.get()
                     .thenApply(topology -> new Admission(orderOf(carried, arrival, topology), topology));
         }
         return arrival.order(last -> orderOnArrival(deadline, last))
-                .thenCombine(metadata.refresh(), (order, topology) -> {
+                .thenCombine(read.get(), (order, topology) -> {
                     if (order.epoch() != topology.epoch()) {
                         throw RetryDeadline.notYet("a forced recovery has begun");
                     }
