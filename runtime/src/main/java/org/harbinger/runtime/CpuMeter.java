@@ -1,5 +1,6 @@
 package org.harbinger.runtime;
 
+import java.util.concurrent.ThreadFactory;
 import com.sun.management.OperatingSystemMXBean;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.lang.management.ManagementFactory;
@@ -25,6 +26,23 @@ final class CpuMeter {
 
     CpuTimes read() {
         return new CpuTimes(Math.max(0, system.getProcessCpuTime()), starvedNanos);
+    }
+
+    /** See {@link Host#exercise}. Its threads end by themselves. */
+    void exercise(double cores, long nanos) {
+        long fromNanos = System.nanoTime();
+        long usedBeforeNanos = system.getProcessCpuTime();
+        Runnable topUp = () -> {
+            for (long passedNanos = 0; passedNanos < nanos; passedNanos = System.nanoTime() - fromNanos) {
+                if (system.getProcessCpuTime() - usedBeforeNanos > cores * (double) passedNanos) {
+                    LockSupport.parkNanos(SLEEP_NANOS);
+                }
+            }
+        };
+        ThreadFactory threads = new DefaultThreadFactory("cpu-exercise", true, Thread.MIN_PRIORITY);
+        for (int thread = 0; thread < Math.min(cores, system.getAvailableProcessors()); thread++) {
+            threads.newThread(topUp).start();
+        }
     }
 
     private void measure() {

@@ -21,6 +21,9 @@ public interface Host {
         return CpuTimes.NONE;
     }
 
+    /** For this long, uses as much idle CPU as brings the process up to {@code cores}, so that a limit below that shows in {@link #cpuTimes}. */
+    default void exercise(double cores, long nanos) {}
+
     /** The event loops that own the process's state: at least one, and always the same. */
     List<Loop> loops();
 

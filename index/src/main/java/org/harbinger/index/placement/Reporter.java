@@ -19,11 +19,8 @@ import org.harbinger.index.shard.FieldFaults;
 import org.harbinger.index.shard.ShardMachine;
 import org.harbinger.index.shard.wire.ShardInfo;
 import org.harbinger.runtime.Clock;
-import org.harbinger.runtime.CpuTimes;
 import org.harbinger.runtime.Host;
 import org.harbinger.runtime.Loop;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Describes this server's replicas: to the metadata leader every second, and to any server that asks. While one of its
@@ -31,7 +28,6 @@ import org.slf4j.LoggerFactory;
  * reports as soon as its heap is full.
  */
 public final class Reporter {
-    private static final Logger LOG = LoggerFactory.getLogger(Reporter.class);
     private static final long PERIOD_NANOS = 1_000_000_000;
     private static final long URGENT_PERIOD_NANOS = 100_000_000;
     private static final long HEAP_WATCH_NANOS = 100_000_000;
@@ -40,12 +36,7 @@ public final class Reporter {
     static final double LOAD_MEMORY_SECONDS = 120;
 
     private static final double RECENT_SECONDS = 4;
-    private static final double STARVATION_SECONDS = 2;
 
-    /** An average takes at least this part of its memory to have been watched, so that its first moments count for little. */
-    private static final double LEAST_WATCHED = 0.25;
-
-    private final Host host;
     private final Clock clock;
     private final Loop loop;
     private final Rpc rpc;
@@ -57,30 +48,10 @@ public final class Reporter {
     private final long startedNanos;
     private final long heapBytes;
     private final int cores;
+    private final Starvation starvation;
     /** By group; owned by the loop. */
     private Map<Long, Rates> rates = new HashMap<>();
 
-    private Rate usedNanos;
-    private Rate starvedNanos;
-    private volatile boolean sparedAsStarved;
-
-    /** An exponential average of how fast a count grows: its recent growth, over the recent time that was watched. */
-    private record Rate(double memorySeconds, long count, long atNanos, double growth, double seconds) {
-        Rate at(long newCount, long nowNanos) {
-            double passed = (nowNanos - atNanos) / 1e9;
-            double kept = StrictMath.exp(-passed / memorySeconds);
-            return new Rate(
-                    memorySeconds,
-                    newCount,
-                    nowNanos,
-                    kept * growth + Math.max(0, newCount - count),
-                    kept * seconds + passed);
-        }
-
-        double perSecond() {
-            return growth / Math.max(seconds, LEAST_WATCHED * memorySeconds);
-        }
-    }
 
     /** How fast a replica serves. */
     private record Rates(Rate recentQueries, Rate queries, Rate cpuNanos, Rate bytes) {
@@ -109,7 +80,6 @@ public final class Reporter {
             MetadataWatch watch,
             BooleanSupplier takesSearches) {
         this.takesSearches = takesSearches;
-        this.host = host;
         this.clock = host.clock();
         this.heapBytes = host.heapBytes();
         this.cores = host.queryLoops().size();
@@ -120,9 +90,7 @@ public final class Reporter {
         this.metadata = metadata;
         this.watch = watch;
         this.startedNanos = clock.monotonicNanos();
-        CpuTimes cpu = host.cpuTimes();
-        this.usedNanos = new Rate(RECENT_SECONDS, cpu.usedNanos(), startedNanos, 0, 0);
-        this.starvedNanos = new Rate(STARVATION_SECONDS, cpu.starvedNanos(), startedNanos, 0, 0);
+        this.starvation = new Starvation(host, rpc.self(), replicas);
     }
 
     /** Call it once the stored replicas are loaded: a report without them would say that they are lost. */
@@ -139,21 +107,13 @@ public final class Reporter {
 
     /** Whether the cluster does without this server for its lack of CPU. Thread-safe. */
     public boolean isSparedAsStarved() {
-        return sparedAsStarved;
+        return starvation.isSpared();
     }
 
     /** A process that has just started may know only what was said of the last one. */
     private void heedStarvation() {
-        boolean wasSpared = sparedAsStarved;
-        sparedAsStarved =
-                metadata.topology().isStarved(rpc.self()) && clock.monotonicNanos() - startedNanos >= WARM_UP_NANOS;
-        if (sparedAsStarved != wasSpared) {
-            LOG.warn(
-                    sparedAsStarved
-                            ? "This server gets far less CPU than it needs, so it leaves its leads and searches to the others"
-                            : "This server takes leads and searches again");
-            replicas.declineLeases(sparedAsStarved);
-            LeadershipTransfer.ifUnfit(rpc.self(), metadata.topology(), replicas);
+        if (clock.monotonicNanos() - startedNanos >= WARM_UP_NANOS) {
+            starvation.heed(metadata.topology());
         }
     }
 
@@ -198,13 +158,8 @@ public final class Reporter {
                 .setDiskFull(replicas.isDiskFull());
         Map<Long, Rates> newRates = new HashMap<>();
         long nowNanos = clock.monotonicNanos();
-        CpuTimes cpu = host.cpuTimes();
-        usedNanos = usedNanos.at(cpu.usedNanos(), nowNanos);
-        starvedNanos = starvedNanos.at(cpu.starvedNanos(), nowNanos);
-        heartbeat
-                .setUsedCores((float) (usedNanos.perSecond() / 1e9))
-                .setStarvedShare((float) (starvedNanos.perSecond() / 1e9))
-                .setSyncMs((float) (replicas.usualSyncNanos() / 1e6))
+        starvation.measure(heartbeat);
+        heartbeat.setSyncMs((float) (replicas.usualSyncNanos() / 1e6))
                 .setWarmingUp(nowNanos - startedNanos < WARM_UP_NANOS)
                 .setDeclinesSearches(!takesSearches.getAsBoolean())
                 .setUptimeS((int) ((nowNanos - startedNanos) / 1_000_000_000))

@@ -27,18 +27,20 @@ public final class Stragglers {
     private static final double TIMES_WORSE = 4;
 
     /** A server that uses this much of its cores is held up by its own work, which would hold up any other too. */
-    private static final double BUSY = 0.75;
+    static final double BUSY = 0.75;
 
     /** The parts of their cores that the others may come to use, for a server to be listed, and for it to stay so. */
     private static final double ROOM_TO_LIST = 0.8;
 
     private static final double ROOM_TO_KEEP = 0.95;
 
-    /** A server that has shed its work looks well whether or not it is, so only a trial can tell. Each that fails puts off the next. */
-    private static final long FIRST_HOLD_NANOS = Duration.ofMinutes(1).toNanos();
+    /** A server stays listed for this long after it was last slow. That outlasts the gap between a {@link Starvation}'s exercises. */
+    private static final long FIRST_HOLD_NANOS = Duration.ofSeconds(15).toNanos();
 
-    private static final long LONGEST_HOLD_NANOS = Duration.ofMinutes(30).toNanos();
-    private static final int HOLD_GROWTH = 4;
+    /** Each relapse doubles the hold. The cluster must still be whole within 90 s of a fault's end. */
+    private static final long LONGEST_HOLD_NANOS = Duration.ofMinutes(1).toNanos();
+
+    private static final long MEMORY_NANOS = Duration.ofMinutes(10).toNanos();
 
     private record Hold(long untilNanos, long lengthNanos) {
         Hold endedBy(long nowNanos) {
@@ -105,7 +107,7 @@ public final class Stragglers {
             Predicate<Heartbeat> isSlow,
             Predicate<Heartbeat> canBeSpared) {
         long nowNanos = clock.monotonicNanos();
-        holds.values().removeIf(hold -> nowNanos - hold.untilNanos > LONGEST_HOLD_NANOS);
+        holds.values().removeIf(hold -> nowNanos - hold.untilNanos > MEMORY_NANOS);
         for (Heartbeat server : all) {
             Hold last = holds.get(server.getServer());
             if (last == null && !listed.contains(server.getServer()) && !isSlow.test(server)) {
@@ -133,7 +135,7 @@ public final class Stragglers {
     private static long nextLengthNanos(Hold last, long nowNanos) {
         return nowNanos - last.untilNanos < 0
                 ? last.lengthNanos
-                : Math.min(HOLD_GROWTH * last.lengthNanos, LONGEST_HOLD_NANOS);
+                : Math.min(2 * last.lengthNanos, LONGEST_HOLD_NANOS);
     }
 
     /** Its work goes to the servers that share its groups. Moving that leaves this sum as it is, so the answer does not swing. */

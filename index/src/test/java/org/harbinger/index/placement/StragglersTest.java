@@ -30,7 +30,7 @@ class StragglersTest {
     @Test
     void aServerThatIsStarvedOnlyWhileItHasWorkIsTriedEverMoreSeldom() {
         List<Integer> trialSeconds = new ArrayList<>();
-        for (int second = 0; second < 7_200; second++) {
+        for (int second = 0; second < 240; second++) {
             boolean hasWork = cluster.getStarvedServersCount() == 0;
             servers.getFirst().setStarvedShare(hasWork ? 0.5f : 0);
             if (hasWork) {
@@ -38,7 +38,7 @@ class StragglersTest {
             }
             afterASecond();
         }
-        assertThat(trialSeconds).containsExactly(0, 61, 302, 1_263, 3_064, 4_865, 6_666);
+        assertThat(trialSeconds).containsExactly(0, 16, 47, 108, 169, 230);
     }
 
     @Test

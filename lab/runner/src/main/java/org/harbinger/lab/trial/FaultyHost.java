@@ -88,6 +88,11 @@ public final class FaultyHost implements Host, Clock, Network {
     }
 
     @Override
+    public void exercise(double cores, long nanos) {
+        real.exercise(cores, nanos);
+    }
+
+    @Override
     public Network network() {
         return this;
     }
