@@ -12,6 +12,7 @@ WAITS = {
     "led after a recovery": "P61",
     "whole after a recovery": "P61",
     "led after a power cut": "P52",
+    "led without a slow server": "P170",
     "created": "P50",
     "healthy after a restore": "P64",
     "led without a server that died under 10 s before a restart": "P54",

@@ -38,6 +38,9 @@ def check_service(search: Search, number: int, page: Page) -> None:
         expect("P48", "no search gets a 500", status != 500, *seen)
         if history.is_up(server, t0, t1):
             expect("P27", "ends within 10 s of wait_ms on a running server", over_ms <= 10_000, *seen)
+    for zone in history.of("fault", name="zone"):
+        if server not in zone["servers"] and zone["t0"] + 2000 < t0 < zone["t1"]:
+            expect("P118", "whole 2 s after a zone dies, though another has only just returned", whole, *seen)
     if history.is_calm(t0, t1):
         gentle = {fault["name"] for fault in history.faults_during(t0, t1)}
         expect("P28", "whole outside faults", whole, *seen)
@@ -67,6 +70,8 @@ def check_lone_fault(search: Search, fault: Event, page: Page, whole: object, se
         search.expect("P57", "SIGTERM disturbs no search, and answers those under way", whole, *seen)
     elif name == "lose packets" and fault["percent"] <= 10:
         search.expect("P29", "whole while a server loses up to 10% of its packets", whole, *seen)
+    elif name == "slow":
+        search.expect("P170", "whole on every server while one is slow", whole, *seen)
     elif name == "kill two" and not hurt and fault["t0"] + 2000 < t0 < fault["t1"]:
         search.expect("P115", "whole 2 s after two servers die at once", whole, *seen)
     elif name == "kill all":

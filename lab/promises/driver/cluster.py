@@ -49,6 +49,7 @@ class Cluster:
         self._java: Process | None = None
         self._stopped: set[int] = set()
         self._old_credentials: dict[int, str] = {}  # Of the servers that have a replaced cluster's.
+        self.zones: dict[int, str] = {}  # Set it before the servers start.
         self.inits = 1
         self.damaged: int | None = None
         self.all_tokens: list[str] = []
@@ -103,6 +104,7 @@ class Cluster:
             "--credentials",
             self._old_credentials.get(n, "credentials"),
             "--plain-http",
+            *(["--zone", self.zones[n]] if n in self.zones else []),
             "--seed",
             ",".join(f"s{i}={address(i)}:{PEER_PORT}" for i in seeds or self.servers),
             *more,
@@ -132,6 +134,14 @@ class Cluster:
             except subprocess.TimeoutExpired:
                 kill(process)
             self._save("process", did="exit", server=n, t0=now())
+
+    def throttle(self, n: int, length_s: float) -> None:
+        """Stops a server for 60 ms in every 100, as a CPU quota would. It counts as running all the while."""
+        end = time.time() + length_s
+        while time.time() < end:
+            for name, spell_s in (signal.SIGSTOP, 0.06), (signal.SIGCONT, 0.04):
+                self._processes[n].send_signal(name)
+                time.sleep(spell_s)
 
     def revive(self) -> None:
         """Starts any server that stopped unasked."""

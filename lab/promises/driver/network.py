@@ -6,13 +6,18 @@ which is cut off can still be asked.
 
 import contextlib
 import ctypes
+import fcntl
 import itertools
+import os
+import struct
 import subprocess
+import sys
 from collections.abc import Collection, Iterator
 
 HUB = 200
 FIELD = 100  # A node is a server's number, or this.
 HTTP_PORT, PEER_PORT, GATEWAY_PORT = 20080, 20400, 20500
+TUNSETIFF, TUN_WITHOUT_HEADER = 0x400454CA, 0x1001
 
 
 def address(node: int) -> str:
@@ -76,6 +81,28 @@ class Network:
             yield
         finally:
             self._at_once({at: f"delete table {table}" for at in sources_at})
+
+    @contextlib.contextmanager
+    def apart(self, sites: dict[int, str], round_trip_ms: float) -> Iterator[None]:
+        """Delays the packets between nodes whose sites differ. Cuts work as before."""
+        with contextlib.ExitStack() as undo:
+            devices = {node: os.open("/dev/net/tun", os.O_RDWR) for node in sites}
+            for node, device in devices.items():
+                undo.callback(os.close, device)  # That also removes its routes.
+                fcntl.ioctl(device, TUNSETIFF, struct.pack("16sH22x", b"far", TUN_WITHOUT_HEADER))
+                _run("ip", "link", "set", "far", "netns", f"{self._prefix}-{node}")
+                _run(*self.inside(node), "ip", "link", "set", "far", "up", "txqueuelen", "10000")
+            program = os.path.join(os.path.dirname(__file__), "delay_line.py")
+            words = [f"{node}:{device}" for node, device in devices.items()]
+            line = subprocess.Popen(
+                [sys.executable, "-I", program, str(round_trip_ms / 2000), *words], pass_fds=list(devices.values())
+            )
+            undo.callback(line.wait)
+            undo.callback(line.kill)
+            for node, peer in itertools.permutations(sites, 2):
+                if sites[node] != sites[peer]:
+                    _run(*self.inside(node), "ip", "route", "add", address(peer), "dev", "far", "src", address(node))
+            yield
 
     def _at_once(self, scripts: dict[int, str]) -> None:
         for process in [subprocess.Popen([*self.inside(node), "nft", script]) for node, script in scripts.items()]:

@@ -57,6 +57,15 @@ lie("P57", "SIGTERM disturbs no search, and answers those under way")(refuse(dur
 lie("P29", "whole 5 s after the loss, pause or cut of another server")(
     refuse(during=alone("pause", lambda fault: fault["t0"] + 5000))
 )
+lie("P170", "whole on every server while one is slow")(refuse(during=alone("slow", lambda fault: fault["t0"])))
+lie("P118", "whole 2 s after a zone dies, though another has only just returned")(
+    refuse(
+        during=lambda history, page: any(
+            page["server"] not in zone["servers"] and zone["t0"] + 2000 < page["t0"] < zone["t1"]
+            for zone in history.of("fault", name="zone")
+        )
+    )
+)
 lie("P115", "whole 2 s after two servers die at once")(
     refuse(
         during=lambda history, page: alone("kill two", lambda fault: fault["t0"] + 2000)(history, page)
