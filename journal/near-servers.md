@@ -26,6 +26,12 @@ A server is far if it is over 10 ms behind the nearest holder. Two things had to
 A write with a ticket leaves a server that has been silent for a second, just as after a broken connection. We did not use the 60 ms after which searches leave, since a collector's pause would then send a bulk call twice.
 A write without a ticket, such as a split, still waits.
 
-## What is left
+## The JavaScript client
 
-The JavaScript client keeps to the last server that answered, so after a failover it can stay at a far site.
+It keeps to the last server that answered, so after a failover it stayed at a far site. Its list has the nearest servers first. So while it is away from the first, it times a health check to the server in use, and to the earlier ones if that took over 10 ms.
+It goes back to the first that is 10 ms nearer. The looks are 2 s apart at first, and double up to a minute, since a server that passes a health check may still fail searches.
+Our first version never got home in its test: a search that was still under way at the far server ended later, and took the client back there.
+
+## Results
+
+On five real servers at three sites 30 ms apart, the median search through the Java client takes 1.7 ms, where it took 32. That is one run. [Writes](round-trips-of-a-write.md) have their own page.

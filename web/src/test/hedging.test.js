@@ -99,7 +99,7 @@ for (const [farMs, home] of /** @type {const} */ ([
     statuses.a = 503;
     await warmUp();
     statuses.a = 200;
-    for (let spentMs = 0; spentMs < 3000; ) spentMs += await timed(client.search(NO_WAIT));
+    for (let spentMs = 0; spentMs < 3000;) spentMs += await timed(client.search(NO_WAIT));
     asked.a = asked.b = 0;
     await warmUp();
     assert.equal(asked[home], 30);

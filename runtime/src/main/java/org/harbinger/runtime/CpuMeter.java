@@ -1,9 +1,9 @@
 package org.harbinger.runtime;
 
-import java.util.concurrent.ThreadFactory;
 import com.sun.management.OperatingSystemMXBean;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.lang.management.ManagementFactory;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.locks.LockSupport;
 
 /**

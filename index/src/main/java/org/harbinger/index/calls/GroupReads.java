@@ -1,6 +1,5 @@
 package org.harbinger.index.calls;
 
-import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
@@ -17,6 +16,7 @@ import org.harbinger.cluster.Replicas;
 import org.harbinger.cluster.Rpc;
 import org.harbinger.cluster.StateMachine;
 import org.harbinger.index.metadata.wire.GroupRead;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Linearizable reads of one type of machine, from any server. Thread-safe.
@@ -69,7 +69,8 @@ public final class GroupReads<R extends MessageLite> {
         Group group = replicas.local(groupId);
         return group == null || !isFar(group) || group.readNow(_ -> true) == null
                 ? null
-                : CompletableFuture.supplyAsync(() -> answer.apply(group.machine(), request.toByteString()), group.loop());
+                : CompletableFuture.supplyAsync(
+                        () -> answer.apply(group.machine(), request.toByteString()), group.loop());
     }
 
     /** Asks the local replica, then each of {@code servers}, until one answers. Fails as the last one did. */

@@ -1,12 +1,12 @@
 package org.harbinger.index.directory;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import com.google.protobuf.Parser;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -72,7 +72,8 @@ final class DirectoryCalls {
     private CompletableFuture<List<Row>> rowsNow(List<String> ids, RetryDeadline deadline) {
         return scatter(ids, id -> id, deadline, (partition, batch) -> {
             DirectoryRead read = DirectoryRead.newBuilder().addAllIds(batch).build();
-            CompletableFuture<Rows> leased = ids.size() == 1 ? reads.underLease(groupOf(partition).getId(), read) : null;
+            CompletableFuture<Rows> leased =
+                    ids.size() == 1 ? reads.underLease(groupOf(partition).getId(), read) : null;
             return leased == null ? read(partition, read) : leased.thenApplyAsync(Rows::getRowsList, background);
         });
     }
@@ -83,7 +84,8 @@ final class DirectoryCalls {
      */
     void finishLater(Row row, RetryDeadline deadline) {
         CompletableFuture<?> ended = CompletableFuture.anyOf(
-                commit(DirectoryCommand.Step.STEP_FINISH, List.of(row), deadline).handle((_, _) -> true),
+                commit(DirectoryCommand.Step.STEP_FINISH, List.of(row), deadline)
+                        .handle((_, _) -> true),
                 Futures.after(metadata.loop(), FINISH_PATIENCE_NANOS));
         finishing.put(row.getId(), ended);
         ended.thenRun(() -> finishing.remove(row.getId(), ended));

@@ -121,7 +121,9 @@ final class Handover {
                         .thenCombine(keep(removed, carried, deadline), (overtaken, _) -> overtaken))
                 .thenCompose(overtaken -> {
                     requireNoRecovery(epoch);
-                    if (mayLeaveOpen && overtaken.isEmpty() && deadline.arrival().waitedMillis() >= SLOW_WRITE_MILLIS) {
+                    if (mayLeaveOpen
+                            && overtaken.isEmpty()
+                            && deadline.arrival().waitedMillis() >= SLOW_WRITE_MILLIS) {
                         directory.finishLater(nameOf(rows.getFirst()).build(), deadline);
                         return Futures.done();
                     }

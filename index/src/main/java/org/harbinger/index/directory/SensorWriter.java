@@ -1,6 +1,5 @@
 package org.harbinger.index.directory;
 
-import java.util.function.Supplier;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -14,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -401,8 +401,7 @@ final class SensorWriter {
 
     /** Carries out the plan for each row that was found; gives no result where that has changed since. */
     private CompletableFuture<List<Optional<Outcome>>> tryAll(List<Found> found, List<Plan> plans, Call call) {
-        return call.admission.get()
-                .thenComposeAsync(admission -> tryAll(found, plans, admission, call), background);
+        return call.admission.get().thenComposeAsync(admission -> tryAll(found, plans, admission, call), background);
     }
 
     /** The token is judged by the current metadata, and replacing it fences all that are older. */

@@ -1,7 +1,5 @@
 package org.harbinger.index.metadata;
 
-import org.harbinger.index.calls.GroupReads;
-import org.harbinger.cluster.GroupStatus;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -9,9 +7,11 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.harbinger.cluster.Group;
+import org.harbinger.cluster.GroupStatus;
 import org.harbinger.cluster.Replicas;
 import org.harbinger.cluster.Rpc;
 import org.harbinger.index.calls.Futures;
+import org.harbinger.index.calls.GroupReads;
 import org.harbinger.index.calls.RetryDeadline;
 import org.harbinger.index.calls.Service;
 import org.harbinger.index.metadata.wire.AskTickets;
@@ -63,7 +63,9 @@ final class TicketCalls {
         }
         CompletableFuture<Boolean> stillLeads =
                 local.confirmRead().thenApplyAsync(_ -> local.status().term() == before.term(), local.loop());
-        return call(leader, ask.toBuilder().setAskerConfirms(true).setRelayed(true).build())
+        return call(
+                        leader,
+                        ask.toBuilder().setAskerConfirms(true).setRelayed(true).build())
                 .thenCombine(stillLeads, (issued, leads) -> {
                     if (!leads) {
                         throw RetryDeadline.notYet("the metadata has a new leader");
@@ -98,7 +100,9 @@ final class TicketCalls {
     private CompletableFuture<IssuedTickets> answer(AskTickets ask) {
         Group led = led();
         if (led != null) {
-            return ask.getAskerConfirms() ? issuer.issueUnconfirmed(led, ask.getCount()) : issuer.issue(led, ask.getCount());
+            return ask.getAskerConfirms()
+                    ? issuer.issueUnconfirmed(led, ask.getCount())
+                    : issuer.issue(led, ask.getCount());
         }
         String leader = leader();
         return leader == null || ask.getRelayed()

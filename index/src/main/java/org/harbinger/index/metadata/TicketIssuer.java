@@ -77,18 +77,17 @@ final class TicketIssuer {
     }
 
     private CompletableFuture<IssuedTickets> issueAfter(CompletableFuture<?> confirmed, Group group, int count) {
-        return confirmed
-                .thenComposeAsync(
-                        _ -> {
-                            Topology seen = metadata.topology();
-                            if (!group.isLeading() || seen.version() == 0) {
-                                throw RetryDeadline.notYet("the metadata has no leader");
-                            }
-                            return take(seen, count)
-                                    .map(CompletableFuture::completedFuture)
-                                    .orElseGet(() -> reserve(seen).thenCompose(_ -> issue(group, count)));
-                        },
-                        group.loop());
+        return confirmed.thenComposeAsync(
+                _ -> {
+                    Topology seen = metadata.topology();
+                    if (!group.isLeading() || seen.version() == 0) {
+                        throw RetryDeadline.notYet("the metadata has no leader");
+                    }
+                    return take(seen, count)
+                            .map(CompletableFuture::completedFuture)
+                            .orElseGet(() -> reserve(seen).thenCompose(_ -> issue(group, count)));
+                },
+                group.loop());
     }
 
     private synchronized Optional<IssuedTickets> take(Topology seen, int count) {

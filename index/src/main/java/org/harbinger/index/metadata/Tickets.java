@@ -1,17 +1,17 @@
 package org.harbinger.index.metadata;
 
-import org.harbinger.index.calls.Futures;
-import org.harbinger.index.calls.GroupReads;
-import java.util.function.Supplier;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.harbinger.api.Refusal;
 import org.harbinger.cluster.Replicas;
 import org.harbinger.cluster.Rpc;
+import org.harbinger.index.calls.Futures;
+import org.harbinger.index.calls.GroupReads;
 import org.harbinger.index.calls.RequestArrival;
 import org.harbinger.index.calls.RetryDeadline;
 import org.harbinger.index.calls.Ticket;
@@ -112,16 +112,14 @@ public final class Tickets {
         RequestArrival arrival = deadline.arrival();
         String carried = arrival.terms().ticket();
         if (carried != null) {
-            return read.get()
-                    .thenApply(topology -> new Admission(orderOf(carried, arrival, topology), topology));
+            return read.get().thenApply(topology -> new Admission(orderOf(carried, arrival, topology), topology));
         }
-        return arrival.order(last -> orderOnArrival(deadline, last))
-                .thenCombine(read.get(), (order, topology) -> {
-                    if (order.epoch() != topology.epoch()) {
-                        throw RetryDeadline.notYet("a forced recovery has begun");
-                    }
-                    return new Admission(order, topology);
-                });
+        return arrival.order(last -> orderOnArrival(deadline, last)).thenCombine(read.get(), (order, topology) -> {
+            if (order.epoch() != topology.epoch()) {
+                throw RetryDeadline.notYet("a forced recovery has begun");
+            }
+            return new Admission(order, topology);
+        });
     }
 
     private WriteOrder orderOf(String text, RequestArrival arrival, Topology topology) {

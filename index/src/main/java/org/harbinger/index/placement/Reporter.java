@@ -52,7 +52,6 @@ public final class Reporter {
     /** By group; owned by the loop. */
     private Map<Long, Rates> rates = new HashMap<>();
 
-
     /** How fast a replica serves. */
     private record Rates(Rate recentQueries, Rate queries, Rate cpuNanos, Rate bytes) {
         static Rates from(ShardMachine shard, long nowNanos) {
@@ -159,7 +158,8 @@ public final class Reporter {
         Map<Long, Rates> newRates = new HashMap<>();
         long nowNanos = clock.monotonicNanos();
         starvation.measure(heartbeat);
-        heartbeat.setSyncMs((float) (replicas.usualSyncNanos() / 1e6))
+        heartbeat
+                .setSyncMs((float) (replicas.usualSyncNanos() / 1e6))
                 .setWarmingUp(nowNanos - startedNanos < WARM_UP_NANOS)
                 .setDeclinesSearches(!takesSearches.getAsBoolean())
                 .setUptimeS((int) ((nowNanos - startedNanos) / 1_000_000_000))

@@ -133,9 +133,7 @@ public final class Stragglers {
     }
 
     private static long nextLengthNanos(Hold last, long nowNanos) {
-        return nowNanos - last.untilNanos < 0
-                ? last.lengthNanos
-                : Math.min(2 * last.lengthNanos, LONGEST_HOLD_NANOS);
+        return nowNanos - last.untilNanos < 0 ? last.lengthNanos : Math.min(2 * last.lengthNanos, LONGEST_HOLD_NANOS);
     }
 
     /** Its work goes to the servers that share its groups. Moving that leaves this sum as it is, so the answer does not swing. */

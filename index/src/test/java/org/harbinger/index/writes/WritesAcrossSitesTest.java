@@ -53,7 +53,8 @@ class WritesAcrossSitesTest {
         List<Long> roundTrips = new ArrayList<>();
         for (int write = 0; write < 21; write++) {
             cluster.sim.runFor(Duration.ofMillis(250));
-            roundTrips.add(roundTripsOf(withTicket ? this::putWithTicket : () -> registry().put(next())));
+            roundTrips.add(roundTripsOf(
+                    withTicket ? this::putWithTicket : () -> registry().put(next())));
         }
         assertThat(roundTrips.stream().sorted().toList().get(10)).isEqualTo(5);
     }
@@ -76,7 +77,8 @@ class WritesAcrossSitesTest {
         long version = cluster.await(saved).version();
         cluster.machine(writer).losePower();
 
-        assertThat(cluster.completeIds(cluster.running().getFirst()).orElseThrow()).contains(sensor.id());
+        assertThat(cluster.completeIds(cluster.running().getFirst()).orElseThrow())
+                .contains(sensor.id());
         Registry.Registered found = cluster.await(cluster.registry().get(sensor.id()));
         assertThat(found.sensor()).isEqualTo(sensor);
         assertThat(found.version()).isEqualTo(version);
@@ -90,7 +92,8 @@ class WritesAcrossSitesTest {
             Sensor named = TestCluster.named(sensor, "turn " + turn);
             assertThat(cluster.await(anyRegistry().put(named)).version()).isEqualTo(++version);
             if (random.nextBoolean()) {
-                assertThat(cluster.await(anyRegistry().get(sensor.id())).sensor()).isEqualTo(named);
+                assertThat(cluster.await(anyRegistry().get(sensor.id())).sensor())
+                        .isEqualTo(named);
             }
         }
     }
@@ -107,7 +110,8 @@ class WritesAcrossSitesTest {
         cluster.machine(deposed).pause();
         cluster.machine(writer).pause();
         cluster.runSeconds(3);
-        long first = numberOf(cluster.await(cluster.node(others.getFirst()).registry().tickets(1)));
+        long first = numberOf(
+                cluster.await(cluster.node(others.getFirst()).registry().tickets(1)));
         for (String other : others) {
             for (String stale : List.of(deposed, writer)) {
                 cluster.sim.network().cut(cluster.machine(other), cluster.machine(stale));
@@ -124,13 +128,16 @@ class WritesAcrossSitesTest {
     }
 
     private long numberOf(List<String> tickets) {
-        return Ticket.parse(tickets.getFirst(), cluster.node().topology().clusterId()).number();
+        return Ticket.parse(tickets.getFirst(), cluster.node().topology().clusterId())
+                .number();
     }
 
     private CompletableFuture<?> putWithTicket() {
-        return registry().tickets(1).thenCompose(tickets -> new RequestArrival(
-                        cluster.clock(writer), 0, null, new Terms(tickets.getFirst(), 1, Precondition.NONE))
-                .during(() -> registry().put(next())));
+        return registry()
+                .tickets(1)
+                .thenCompose(tickets -> new RequestArrival(
+                                cluster.clock(writer), 0, null, new Terms(tickets.getFirst(), 1, Precondition.NONE))
+                        .during(() -> registry().put(next())));
     }
 
     /** Rounded down, since fsyncs and turns of loops add some milliseconds. */
