@@ -4,7 +4,7 @@ import java.util.function.Supplier;
 import org.harbinger.api.Refusal;
 
 /** Arguments that are missing or exclude each other, in a way that the parser cannot see. The command exits with 2. */
-final class BadUsage extends IllegalArgumentException {
+public final class BadUsage extends IllegalArgumentException {
     private static final long serialVersionUID = 1;
 
     BadUsage(String message) {
@@ -16,7 +16,7 @@ final class BadUsage extends IllegalArgumentException {
     }
 
     /** Gives what {@code reading} makes of some arguments. It must use no file and ask no server, since any fault is laid to them. */
-    static <T> T unlessUnderstood(Supplier<T> reading) {
+    public static <T> T unlessUnderstood(Supplier<T> reading) {
         try {
             return reading.get();
         } catch (Refusal | IllegalArgumentException bad) {
@@ -33,7 +33,7 @@ final class BadUsage extends IllegalArgumentException {
     }
 
     /** The message is the argument's name, followed by {@code problem}. */
-    static void unless(boolean valid, String argument, String problem) {
+    public static void unless(boolean valid, String argument, String problem) {
         if (!valid) {
             throw new BadUsage(argument + " " + problem);
         }

@@ -17,7 +17,7 @@ import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 
 /** How to read a file of rows. */
-final class FileOptions {
+public final class FileOptions {
     @Option(names = "--id-column", paramLabel = "NAME", description = "The column or property that holds the id.")
     @Nullable
     String idColumn;
@@ -90,7 +90,7 @@ final class FileOptions {
             description = "Take CSV rows that seem not to line up with the header. Missing last cells are blank.")
     boolean allowRaggedRows;
 
-    Source source(Path file) {
+    public Source source(Path file) {
         BadUsage.unless(!comments.contains(""), "--comment", "must be a prefix such as //, or none");
         if (idColumn != null) {
             columns.put(Column.ID, idColumn);

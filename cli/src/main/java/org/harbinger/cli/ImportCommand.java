@@ -9,7 +9,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -22,8 +21,6 @@ import org.harbinger.transfer.ImportReport;
 import org.harbinger.transfer.RemoteRegistry;
 import org.harbinger.transfer.SensorImport;
 import org.harbinger.transfer.Source;
-import org.harbinger.transfer.Times;
-import org.harbinger.transfer.Units;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
@@ -134,46 +131,14 @@ final class ImportCommand implements Callable<Integer> {
     @Option(names = "--history", description = "The rows are past readings: id, time and value.")
     boolean history;
 
-    @Option(names = "--zone", paramLabel = "ZONE", description = "Of times without an offset, such as Europe/Paris.")
-    @Nullable
-    ZoneId zone;
-
-    @Option(
-            names = "--time-format",
-            paramLabel = "PATTERN",
-            description = "unix-ms, or a pattern such as 'dd/MM/yyyy HH:mm'.")
-    @Nullable
-    String timeFormat;
-
-    @Option(
-            names = "--decimal-mark",
-            paramLabel = "MARK",
-            description = "A point or a comma; settles values such as 1,234.")
-    @Nullable
-    Character decimalMark;
-
-    @Option(
-            names = "--convert",
-            paramLabel = "UNIT=FACTOR",
-            showDefaultValue = Visibility.NEVER,
-            description =
-                    "Turns values in this unit into the kind's, as in cm=0.01 or F=0.5556-17.78. A factor alone is"
-                            + " for rows that state no unit.")
-    List<String> conversions = new ArrayList<>();
+    @Mixin
+    HistoryOptions past = new HistoryOptions();
 
     // Lets a short history replace a kind's model; the gain was not measured. Off, since three sensors would replace
     // what thousands taught it. Turn it on when that model is wrong and the history is typical of the kind. See
     // journal/import.md and journal/interfaces.md.
     @Option(names = "--retrain", description = "Replace the model that a kind's sensors share, if it has one.")
     boolean retrain;
-
-    @Option(
-            names = "--rows",
-            paramLabel = "samples|changes",
-            description =
-                    "Whether past readings are samples or a log of changes. Two states and irregular rows need it.")
-    @Nullable
-    String rows;
 
     @Override
     public Integer call() throws IOException {
@@ -206,17 +171,16 @@ final class ImportCommand implements Callable<Integer> {
                 refusedFile == null || !Files.exists(refusedFile) || !Files.isSameFile(file, refusedFile),
                 "--refused",
                 "must not be the file to import");
-        BadUsage.unless(
-                decimalMark == null || decimalMark == '.' || decimalMark == ',', "--decimal-mark", "must be . or ,");
+        var _ = past.forImport(kind, retrain, dryRun);
         BadUsage.unless(
                 positive == null || List.of("NE", "NW", "SE", "SW").contains(positive),
                 "--positive",
                 "must be NE, NW, SE or SW");
         BadUsage.unless(
-                history || (zone == null && timeFormat == null && conversions.isEmpty() && !retrain),
+                history || (past.zone == null && past.timeFormat == null && past.conversions.isEmpty() && !retrain),
                 "--history",
                 "is needed for --zone, --time-format, --convert and --retrain");
-        BadUsage.unless(history || rows == null, "--history", "is needed for --rows");
+        BadUsage.unless(history || past.rows == null, "--history", "is needed for --rows");
         BadUsage.unless(
                 stationCounts().equals(StationCounts.BIKES) || !history,
                 "--counts",
@@ -251,20 +215,7 @@ final class ImportCommand implements Callable<Integer> {
         Source source = reading.source(file);
         try (ProgressBar bar = new ProgressBar()) {
             if (history) {
-                Times times = BadUsage.unlessUnderstood(() -> new Times(timeFormat, zone, System.currentTimeMillis()));
-                new HistoryImport(
-                                registry,
-                                new HistoryImport.Options(
-                                        kind,
-                                        times,
-                                        BadUsage.unlessUnderstood(() -> new Units(conversions)),
-                                        decimalMark,
-                                        rows,
-                                        retrain,
-                                        dryRun),
-                                report,
-                                bar)
-                        .run(source);
+                new HistoryImport(registry, past.forImport(kind, retrain, dryRun), report, bar).run(source);
             } else {
                 new SensorImport(
                                 registry,

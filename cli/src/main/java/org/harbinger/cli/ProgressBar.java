@@ -4,7 +4,7 @@ import java.util.Locale;
 import org.harbinger.transfer.Progress;
 
 /** Shows progress on standard error: as one redrawn line at a terminal, and as a line now and then in a log. */
-final class ProgressBar implements Progress, AutoCloseable {
+public final class ProgressBar implements Progress, AutoCloseable {
     private static final int WIDTH = 30;
     private static final String ERASE_LINE = "\r\033[K";
 

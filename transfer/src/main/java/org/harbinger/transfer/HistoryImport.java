@@ -111,12 +111,24 @@ public final class HistoryImport {
         };
     }
 
+    /** Hears of each sensor's usable rows. */
+    public interface Reader {
+        /** The times rise, and NaN starts a gap. {@code sampling} is its kind's, and is complete once the whole file is read. */
+        void take(String id, long[] timesMillis, double[] values, Sampling sampling);
+    }
+
     public void run(Source source) throws IOException {
+        run(source, (_, _, _, _) -> {});
+    }
+
+    public void run(Source source, Reader reader) throws IOException {
         try (Spill spill = new Spill(source.unpackedBytes())) {
             Source.Contents contents = check(source, spill);
             for (int part = 0; part < spill.parts(); part++) {
                 progress.at("Grouping", part, spill.parts());
-                usable(spill.read(part), report, closures::add).forEach(this::sample);
+                for (Series.Usable sensor : usable(spill.read(part), report, closures::add)) {
+                    reader.take(sensor.id(), sensor.timesMillis(), sensor.values(), sample(sensor).sampling);
+                }
             }
             report.note(
                     "%,d rows: %,d readings of %,d sensors, %,d refused.", rows, readings, sensors, report.refused());
@@ -203,7 +215,7 @@ public final class HistoryImport {
         return usable;
     }
 
-    private void sample(Series.Usable sensor) {
+    private Sample sample(Series.Usable sensor) {
         sensors++;
         readings += sensor.readings();
         Sample sample =
@@ -213,6 +225,7 @@ public final class HistoryImport {
             sample.offer(sensor.history());
             sample.spanMillis += sensor.spanMillis();
         }
+        return sample;
     }
 
     private void describeSampling(Kind kind, Sample sample) {

@@ -30,7 +30,20 @@ final class Series {
     private final List<IntArrayList> labels = new ArrayList<>(0);
 
     /** The readings fit to learn from, the line of the first, and whether the latest row says that it is out of service. */
-    record Usable(String id, Kind kind, long line, int readings, long spanMillis, History history, boolean closed) {}
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+    record Usable(
+            String id,
+            Kind kind,
+            long line,
+            int readings,
+            long spanMillis,
+            long[] timesMillis,
+            double[] values,
+            boolean closed) {
+        History history() {
+            return History.ofSamples(timesMillis, values);
+        }
+    }
 
     void add(long line, long timeMillis, double value, int meaning) {
         meanings.add(meaning);
@@ -118,14 +131,14 @@ final class Series {
         if (count == 0) {
             return Optional.empty();
         }
-        History history = History.ofSamples(keptMillis.toLongArray(), keptValues.toDoubleArray());
         return Optional.of(new Usable(
                 sensor.id(),
                 kind,
                 lines.getLong(0),
                 count,
                 lastMillis - keptMillis.getLong(0),
-                history,
+                keptMillis.toLongArray(),
+                keptValues.toDoubleArray(),
                 closedMillis >= lastMillis));
     }
 

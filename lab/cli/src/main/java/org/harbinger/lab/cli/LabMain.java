@@ -8,6 +8,7 @@ import picocli.CommandLine;
 public final class LabMain {
     private static final List<Class<?>> SUBCOMMANDS = List.of(
             DemoCommand.class,
+            SavingsCommand.class,
             FieldCommand.class,
             LoadCommand.class,
             CheckCommand.class,

@@ -1,0 +1,2 @@
+/** Replays a user's own history through the planner, beside plain polling. */
+package org.harbinger.lab.savings;
