@@ -1,9 +1,11 @@
 package org.harbinger.core.plan;
 
+import it.unimi.dsi.fastutil.floats.FloatList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.harbinger.core.plan.wire.AppDebts;
 import org.harbinger.core.plan.wire.Debts;
 import org.harbinger.core.softstate.SoftState;
@@ -160,6 +162,28 @@ final class AppQuotas {
             }
         });
         return (debts.getAppsCount() == 0 ? debts : debts.addAllFirstCells(wards.firstCells())).build();
+    }
+
+    /** The debts of {@code lower} below a cell, and those of {@code upper} from there on. */
+    static Debts joined(Debts lower, Debts upper, long atCell) {
+        List<Long> firstCells = Stream.of(
+                        Stream.of(0L, atCell),
+                        lower.getFirstCellsList().stream().skip(1).filter(cell -> cell < atCell),
+                        upper.getFirstCellsList().stream().skip(1).filter(cell -> cell > atCell))
+                .flatMap(cells -> cells)
+                .sorted()
+                .toList();
+        Map<String, float[]> owed = new TreeMap<>();
+        for (int ward = 0; ward < firstCells.size(); ward++) {
+            Debts half = firstCells.get(ward) < atCell ? lower : upper;
+            int old = Wards.of(half.getFirstCellsList()).holding(firstCells.get(ward));
+            for (AppDebts entry : half.getAppsList()) {
+                owed.computeIfAbsent(entry.getApp(), _ -> new float[firstCells.size()])[ward] = entry.getOwedReads(old);
+            }
+        }
+        Debts.Builder debts = Debts.newBuilder().addAllFirstCells(firstCells);
+        owed.forEach((app, reads) -> debts.addAppsBuilder().setApp(app).addAllOwedReads(FloatList.of(reads)));
+        return debts.build();
     }
 
     void adopt(Debts debts) {

@@ -193,6 +193,7 @@ final class Absorption {
                 .setLeastMetadataVersion(Math.max(
                         state.time.getLeastMetadataVersion(), donor.getTime().getLeastMetadataVersion()))
                 .build();
+        before.planner().absorb(donor.getPlanner().toByteArray(), command.getFromCell());
         List<Successor> beyond = Stream.concat(
                         before.successors().stream(), donor.getInfo().getSuccessorsList().stream())
                 .filter(next -> next.getFromCell() >= command.getToCell())

@@ -18,7 +18,10 @@ public final class ReplacedReadings {
     /** These do not travel in a merge. So its donor stays sealed for this long, in which a watch searches twice. */
     public static final long LEAST_SEALED_NANOS = 1_000_000_000;
 
+    /** In a shard of the usual size. A larger one keeps as many for each sensor. */
     static final int MOST_KEPT = 8_192;
+
+    private static final int SENSORS_FOR_EACH_KEPT = 3;
 
     /** One that is kept, apart from the letters of its id. */
     private static final long REPLACED_BYTES = 128;
@@ -95,7 +98,9 @@ public final class ReplacedReadings {
         NewestObservation before = state.newest.get(slot);
         add(describe(state, slot));
         T result = change.get();
-        settle(!Objects.equals(before, state.newest.get(slot)));
+        settle(
+                !Objects.equals(before, state.newest.get(slot)),
+                Math.max(MOST_KEPT, state.table.size() / SENSORS_FOR_EACH_KEPT));
         return result;
     }
 
@@ -131,10 +136,10 @@ public final class ReplacedReadings {
         idBytes += replaced.idUtf8.length;
     }
 
-    private synchronized void settle(boolean wasReplaced) {
+    private synchronized void settle(boolean wasReplaced, int mostKept) {
         if (!wasReplaced) {
             idBytes -= kept.removeLast().idUtf8.length;
-        } else if (kept.size() > MOST_KEPT) {
+        } else if (kept.size() > mostKept) {
             dropOldest();
         }
     }
