@@ -1,10 +1,12 @@
 /** @import { Answer, Estimate, Kind, Options, Overview, Query, WatchEvent } from "./types.js" */
 import { Delivery, onlyCounted, rowsOf } from "./delivery.js";
+import { pagesOfFeed } from "./feed.js";
 import { HarbingerError, Servers } from "./servers.js";
 import { Watch } from "./watch.js";
 
 export { nowMs } from "./clock.js";
 export { demoteExpired } from "./delivery.js";
+export { FeedGap } from "./feed.js";
 export { HarbingerError, Unanswered } from "./servers.js";
 
 /** Searches for one user: across its answers, in the order in which they resolve, no sensor's `seq` goes back. */
@@ -102,6 +104,15 @@ export class HarbingerClient {
       rejected: query.rejected === "count" ? undefined : query.rejected,
     });
     return new Watch(this.#servers, this.#delivery, copyOf(query), { path, posted: bodyOf(query), signal }).events();
+  }
+
+  /**
+   * The feed of every saved reading, a page at a time. It needs a key that was made with `--feed`, so it is not for web pages.
+   * It throws a `FeedGap` rather than leave a reading out.
+   * @param {import("./types.js").FeedOptions} [options]
+   */
+  readings(options = {}) {
+    return pagesOfFeed(this.#servers, options);
   }
 
   /**

@@ -40,6 +40,7 @@ export class Unanswered extends HarbingerError {
  * @property {(spentMs: number) => string} path
  * @property {string} [posted] JSON to send in a POST
  * @property {boolean} [isBinary] whether the body is wanted as bytes, and not as JSON
+ * @property {(status: number, headers: Headers, content: Response) => Promise<any>} [read] makes the body of a success, or of a 410
  * @property {number} waitMs how long a healthy server may take
  * @property {(body: any) => boolean} isComplete throws if the body is no answer at all
  * @property {AbortSignal} [signal]
@@ -217,15 +218,18 @@ export class Servers {
    * @param {number} spentMs
    * @returns {Promise<Arrival | Failure>} never a rejection
    */
-  async #ask(server, { path, posted, isBinary, isComplete, signal }, spentMs) {
+  async #ask(server, { path, posted, isBinary, read, isComplete, signal }, spentMs) {
     const { url } = this.#links[server];
     const sentMs = nowMs();
     try {
       const response = await this.#fetch(url + path(spentMs), posted, signal);
       this.#links[server].heardMs = performance.now();
       if (!this.#generations.admits(response.headers)) return { server, error: superseded(url), unreachable: true };
-      if (response.ok) {
-        const body = isBinary ? new Uint8Array(await bounded(response).arrayBuffer()) : await jsonOf(response);
+      if (response.ok || (read && response.status === 410)) {
+        const content = bounded(response);
+        const bytes = async () => new Uint8Array(await content.arrayBuffer());
+        const body = await (read?.(response.status, response.headers, content) ??
+          (isBinary ? bytes() : content.json()));
         return {
           server,
           body,

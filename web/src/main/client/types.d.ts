@@ -228,3 +228,48 @@ export interface Options {
   /** How long past `wait_ms` a request may take in all. 5000 by default. */
   timeoutMs?: number;
 }
+
+/** Where a reader of the feed starts, and whether it ends. */
+export interface FeedOptions {
+  kind?: string;
+  /** A page's cursor, or "now". Without it, the feed starts at the oldest reading that is kept. */
+  after?: string | null;
+  /** Go on with new readings, through any failure, until the loop is left or `signal` aborts. */
+  follow?: boolean;
+  /** Hears of each failure that a follower outlasts. */
+  onTrouble?: (error: Error) => void;
+  signal?: AbortSignal;
+}
+
+/** One thing that a sensor said. */
+export interface FeedReading {
+  id: string;
+  kind: string;
+  /** The number that answers show it under. Null if it never was the sensor's reading. */
+  seq: number | null;
+  taken_at: string;
+  /** Null if the sensor gave no usable value. */
+  value: number | null;
+  source: "read" | "stored" | "push";
+  /** How the sensor stood once this was saved. */
+  status: "ok" | "out-of-service" | "in-doubt";
+  /** Something later was already known. */
+  late?: true;
+  /** It takes the place of an earlier line with the same `taken_at`. */
+  corrects?: true;
+}
+
+export interface FeedPage {
+  readings: FeedReading[];
+  /** Store it together with what you make of the readings. */
+  cursor: string;
+  /** False if the reader has caught up. */
+  more: boolean;
+}
+
+/** Readings that were saved between about these times may be missing. */
+export interface Gap {
+  cause: "expired" | "lost" | "recovery" | "restore" | "other-cluster" | "kind-deleted";
+  from?: string;
+  until: string;
+}

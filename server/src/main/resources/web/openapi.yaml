@@ -226,6 +226,30 @@ paths:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/BulkReport"}}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/readings:
+    get:
+      operationId: readFeed
+      tags: [Sensors]
+      summary: Read the feed of every saved reading
+      description: >-
+        One page of readings, one on each line. Each sensor's come in order of `seq`, and repeat only for a caller that goes back to an earlier cursor.
+        It causes no read. A key must have been made with `feed`. It gets a 409 until an upgrade from 0.4.0 is finalized.
+      security: [{key: []}, {operator: []}]
+      parameters:
+        - {name: kind, in: query, schema: {type: string}, description: "Only this kind. A cursor keeps the choice that it was made with."}
+        - {name: after, in: query, schema: {type: string}, description: "The last page's Harbinger-Cursor, or `now`. Without it, the feed starts at the oldest reading that is kept."}
+        - {name: wait_s, in: query, schema: {type: number, minimum: 0, maximum: 60, default: 0}, description: How long to wait for a reading if there is none}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 10000}}
+      responses:
+        "200":
+          description: OK
+          headers:
+            Harbinger-Cursor: {schema: {type: string}, description: "The next request's `after`, on any server"}
+            Harbinger-More: {schema: {type: boolean}, description: False if the reader has been given all that was in the feed when it asked}
+          content: {application/jsonl: {schema: {$ref: "#/components/schemas/FeedReading"}}}
+        "410":
+          description: Readings that follow the cursor may be missing.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/FeedGap"}}}
+        default: {$ref: "#/components/responses/Problem"}
     post:
       operationId: pushReadings
       tags: [Sensors]
@@ -935,7 +959,7 @@ paths:
 components:
   securitySchemes:
     operator: {type: http, scheme: bearer, description: The operator's token}
-    key: {type: apiKey, in: header, name: X-Api-Key, description: "An app's key, or one that pushes readings"}
+    key: {type: apiKey, in: header, name: X-Api-Key, description: "An app's key, one that pushes readings, or one that reads their feed"}
   parameters:
     id: {name: id, in: path, required: true, schema: {type: string}, description: Any text of up to 128 bytes}
     kind: {name: kind, in: path, required: true, schema: {type: string}}
@@ -1271,6 +1295,36 @@ components:
         id: {type: string}
         change: {enum: [created, updated, unchanged]}
         version: {type: integer, format: int64}
+    FeedReading:
+      type: object
+      required: [id, kind, seq, taken_at, value, source, status]
+      properties:
+        id: {type: string}
+        kind: {type: string}
+        seq: {type: [integer, "null"], format: int64, description: "The number that answers show it under. Null if it never was the sensor's reading."}
+        taken_at: {type: string, format: date-time}
+        value: {type: [number, "null"], description: Null if the sensor gave no usable value}
+        source: {enum: [read, stored, push]}
+        status: {enum: [ok, out-of-service, in-doubt], description: How the sensor stood once this was saved}
+        late: {type: boolean, description: "Present if something later was already known"}
+        corrects: {type: boolean, description: Present if it takes the place of an earlier line with the same taken_at}
+    FeedGap:
+      type: object
+      required: [type, title, status, detail, gap, resume]
+      properties:
+        type: {type: string, description: "urn:harbinger:feed-gap"}
+        title: {type: string}
+        status: {type: integer}
+        detail: {type: string}
+        parameter: {type: string}
+        gap:
+          type: object
+          required: [cause, until]
+          properties:
+            cause: {enum: [expired, lost, recovery, restore, other-cluster, kind-deleted]}
+            from: {type: string, format: date-time, description: "Readings that were saved from about then may be missing. Absent if from any time."}
+            until: {type: string, format: date-time}
+        resume: {type: string, description: The cursor that goes on without them}
     PushedReading:
       type: object
       required: [id, taken_at]
@@ -1355,6 +1409,7 @@ components:
       properties:
         queries_per_s: {type: number, description: "The key's quota on each server. Required, unless the key pushes."}
         push: {type: string, description: "The gateway for whose sensors it may push readings. On an existing key, a change needs new_secret."}
+        feed: {type: boolean, description: "Whether it may read the feed of readings. An existing key gets it only with new_secret."}
         new_secret: {type: boolean, description: "Replace the secret of an existing key"}
         proposed_secret: {type: string, minLength: 32, maxLength: 256, description: "A random secret, in case one is made. A repeat with the same one shows it again."}
         secret_hash: {type: string, description: "Keep the secret that has this hash. One that was ever revoked or replaced gets a 409, as it does in proposed_secret."}
@@ -1365,6 +1420,7 @@ components:
         name: {type: string}
         queries_per_s: {type: number}
         push: {type: string}
+        feed: {type: boolean}
         secret_hash: {type: string}
         secret: {type: string, description: "Shown once, when it is made"}
         "off": {type: boolean, description: "Present while it waits to be confirmed after a forced recovery"}
@@ -1574,6 +1630,8 @@ components:
         anonymous_queries_per_s: {type: number, description: "Shared by requests without a key, on each server; 0 refuses them"}
         replicas: {type: integer, enum: [3, 5], description: "The most copies of each shard. Five outlive two failures at once, and three take less heap."}
         metadata_replicas: {type: integer, enum: [3, 5], description: "The same for the metadata and the directory"}
+        feed_hours: {type: integer, minimum: 1, maximum: 720, description: How long the feed keeps a reading}
+        feed_shard_mb: {type: integer, minimum: 1, maximum: 1000, description: "The most that the feed keeps for each shard, and more in proportion above 25,000 sensors"}
         dead_after_s: {type: integer, description: "How long a server may be silent before its replicas are rebuilt"}
         app_reads_per_hour: {type: number, description: "How many reads an hour one app's ordinary searches may cause for each sensor, averaged over 2,000 to 4,000 neighbours. An app can also save up 30 reads for each sensor. It ranges from 0.1 to 30, and 30 limits no app."}
     Draining:
@@ -1637,6 +1695,7 @@ components:
         name: {type: string}
         queries_per_s: {type: number}
         push: {type: string}
+        feed: {type: boolean}
         secret_hash: {type: string}
         other_names: {type: array, items: {type: string}, description: The other names of its secret in the backup. It is left out if one was revoked here.}
     RestoreInput:

@@ -121,7 +121,8 @@ final class BackupFile {
             String name,
             double queriesPerSecond,
             String secretHash,
-            @Nullable String push) {
+            @Nullable String push,
+ @Nullable Boolean feed) {
         boolean mayPush() {
             return push != null && !push.isEmpty();
         }

@@ -17,7 +17,7 @@ import tools.jackson.databind.JsonNode;
 
 @Command(
         name = "keys",
-        description = "Lists, creates and revokes the keys of apps, and of sources that push readings.",
+        description = "Lists, creates and revokes the keys of apps, of sources that push readings, and of readers of the feed.",
         footer = "  harbinger keys")
 final class KeysCommand implements Runnable {
     @Mixin
@@ -25,7 +25,7 @@ final class KeysCommand implements Runnable {
 
     @Override
     public void run() {
-        Table.of(cluster.call("GET", "/v1/keys", null).path("keys"), "name", "queries_per_s", "push", "off")
+        Table.of(cluster.call("GET", "/v1/keys", null).path("keys"), "name", "queries_per_s", "push", "feed", "off")
                 .print();
     }
 
@@ -33,14 +33,15 @@ final class KeysCommand implements Runnable {
             description = "Creates a key and prints its secret, which is never shown again; or changes a key's quota.",
             footer = {
                 "  harbinger keys put cycle-app --queries-per-s 200",
-                "  harbinger keys put lora-bridge --push north"
+                "  harbinger keys put lora-bridge --push north",
+                "  harbinger keys put archive --feed"
             })
     void put(
             @Parameters(paramLabel = "NAME") String name,
             @Option(
                             names = "--queries-per-s",
                             paramLabel = "N",
-                            description = "On each server. A key that pushes needs none.")
+                            description = "On each server. A key that pushes or reads the feed needs none.")
                     @Nullable
                     Double quota,
             @Option(
@@ -49,16 +50,18 @@ final class KeysCommand implements Runnable {
                             description = "Let it push readings of this gateway's sensors.")
                     @Nullable
                     String push,
+            @Option(names = "--feed", negatable = true, description = "Let it read the feed of all readings.") @Nullable Boolean feed,
             // Ends a key's old secret; there is no gain to measure. Off, since a change of quota must not lock its app
             // out. Turn it on when the secret is lost or has leaked. See journal/bugs/revoked-key-returns.md.
             @Option(names = "--new-secret", description = "Replace the secret of an existing key.") boolean newSecret) {
-        if (quota == null && push == null) {
-            throw new BadUsage("give --queries-per-s or --push");
+        if (quota == null && push == null && feed == null) {
+            throw new BadUsage("give --queries-per-s, --push or --feed");
         }
         String proposed = Secrets.newApiKey();
         Map<String, Object> body = new HashMap<>(Map.of("new_secret", newSecret, "proposed_secret", proposed));
         Optional.ofNullable(quota).ifPresent(given -> body.put("queries_per_s", given));
         Optional.ofNullable(push).ifPresent(given -> body.put("push", given));
+        Optional.ofNullable(feed).ifPresent(given -> body.put("feed", given));
         JsonNode key;
         try {
             key = cluster.call("PUT", pathOf(name), body);

@@ -48,6 +48,7 @@ public final class Main {
             GatewayCommand.class,
             SearchCommand.class,
             WatchCommand.class,
+            ReadingsCommand.class,
             StatusCommand.class,
             QualityCommand.class,
             UsageCommand.class,

@@ -47,5 +47,10 @@ record ApiRequest<T>(
     /** Reads a successful reply. */
     interface Reader<T> {
         T read(Line.Response response, URI server, long sentNanos) throws IOException;
+
+        /** Whether a reply with this status is one to read. Any other is a refusal. */
+        default boolean takes(int status) {
+            return status < 300;
+        }
     }
 }

@@ -136,16 +136,34 @@ public final class HarbingerClient implements AutoCloseable {
 
     /** Pushes readings with this client's API key, which must have been made with {@code --push}. */
     public Pusher pusher() {
-        String key = searchHeaders.get("x-api-key");
-        return new Pusher(this::nextLane, key == null ? Map.of() : Map.of("x-api-key", key));
+        return new Pusher(this::nextLane, keyHeader());
     }
 
     /** Pushes readings of any sensor, with the operator's token. */
     public Pusher pusher(String token) {
+        return new Pusher(this::nextLane, tokenHeader(token));
+    }
+
+    /** Reads the feed of readings with this client's API key, which must have been made with {@code --feed}. */
+    public FeedReader feed() {
+        return new FeedReader(this::nextLane, keyHeader(), "");
+    }
+
+    /** Reads the feed of readings with the operator's token. */
+    public FeedReader feed(String token) {
+        return new FeedReader(this::nextLane, tokenHeader(token), "");
+    }
+
+    private Map<String, String> keyHeader() {
+        String key = searchHeaders.get("x-api-key");
+        return key == null ? Map.of() : Map.of("x-api-key", key);
+    }
+
+    private static Map<String, String> tokenHeader(String token) {
         if (!token.matches("[!-~]*")) {
             throw new IllegalArgumentException("the operator's token holds a space or a character that no token has");
         }
-        return new Pusher(this::nextLane, Map.of("authorization", "Bearer " + token));
+        return Map.of("authorization", "Bearer " + token);
     }
 
     private ClientLane nextLane() {

@@ -196,7 +196,7 @@ final class HttpCall<T> extends Call<T, ServerLink> {
         if (response.status() == 429) {
             lane.noteOverload();
         }
-        if (response.status() >= 300) {
+        if (!request.reader().takes(response.status())) {
             tries.refused(response.status());
             attempt.refused(Problem.refusalOf(response.status(), response.body(), response.length()));
             return;

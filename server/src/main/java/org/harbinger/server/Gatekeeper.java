@@ -29,6 +29,8 @@ final class Gatekeeper implements HttpFront.Guard {
     /** A cold server answers this many well, so apps with little traffic need not wait for its warm-up. */
     private static final double WARMING_UP_REQUESTS_PER_SECOND = 20;
 
+    private static final int FEED_PAGES_PER_SECOND = 50;
+
     private final IndexNode node;
     private final StandInToken standIn;
     private final Origins origins;
@@ -36,6 +38,8 @@ final class Gatekeeper implements HttpFront.Guard {
     private final Quota whileWarmingUp = new Quota(System.nanoTime());
     /** By the name of a key that exists or once did, so only the operator can make it grow. */
     private final Map<String, Quota> quotas = new ConcurrentHashMap<>();
+
+    private final Map<String, Quota> feedQuotas = new ConcurrentHashMap<>();
 
     private record Encoded(ClusterGeneration generation, AsciiString text) {}
 
@@ -82,6 +86,9 @@ final class Gatekeeper implements HttpFront.Guard {
         }
         if (access == Route.Access.PUSHER) {
             return pushKey(metadata, secret).caller();
+        }
+        if (access == Route.Access.FEED) {
+            return checkFeedKey(metadata, secret, spends);
         }
         if (spends
                 && node.isWarmingUp()
@@ -223,6 +230,26 @@ final class Gatekeeper implements HttpFront.Guard {
         return key;
     }
 
+    private String checkFeedKey(Topology metadata, @Nullable String secret, boolean spends) {
+        ApiKey key = secret == null ? null : knownKey(metadata, secret);
+        if (key == null || !key.feed()) {
+            throw unauthorized(
+                    API_KEY, "the feed needs a key that was made with --feed, as " + API_KEY + ", or the operator's token");
+        }
+        if (spends) {
+            node.audit().recent().add(Figure.APP_REQUESTS, key.caller());
+            Quota quota = feedQuotas.computeIfAbsent(key.name(), _ -> new Quota(System.nanoTime()));
+            if (!quota.tryTake(FEED_PAGES_PER_SECOND, System.nanoTime())) {
+                node.audit().recent().add(Figure.APP_OVER_QUOTA, key.caller());
+                throw new Refusal(
+                        Refusal.Code.OVER_QUOTA,
+                        API_KEY,
+                        "a key may ask each server for " + FEED_PAGES_PER_SECOND + " pages of the feed a second; use wait_s");
+            }
+        }
+        return key.caller();
+    }
+
     private ApiKey knownKey(Topology metadata, String secret) {
         String hash = Secrets.hash(secret);
         ApiKey key = metadata.keyWithHash(hash);
@@ -306,7 +333,7 @@ final class Gatekeeper implements HttpFront.Guard {
         }
         ApiKey key = knownKey(metadata, secret);
         if (key.queriesPerSecond() == 0) {
-            throw unauthorized(API_KEY, "that key can only push readings");
+            throw unauthorized(API_KEY, key.feed() ? "that key has no quota for searches" : "that key can only push readings");
         }
         return new Allowance(
                 key.caller(),

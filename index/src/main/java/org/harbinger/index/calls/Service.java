@@ -31,6 +31,10 @@ public enum Service {
     SHIFT_ALERT(51),
     /** A server tells the others what sources have said of their coverage. */
     SOURCE_NEWS(90),
+    /** A replica is asked for its shard's part of the feed of readings. */
+    FEED(100),
+    /** A server is asked for one of the feed's files. */
+    FEED_CHUNK(101),
     CONTACT_AUDIT(19),
     /** A server asks whether another that has been quiet is still there. The reply is empty unless that one is warming up. */
     PING(40),

@@ -307,6 +307,7 @@ final class Handover {
                     Carried.Builder tombstone = LocationEpochs.leftBy(left)
                             .setDebtMs(left.getDebtMs())
                             .setLastSeq(left.getLastSeq())
+                            .setFeedStamp(left.getFeedStamp())
                             .setLedgerLost(left.getLedgerLost()
                                     || row.getIntent().getSensor().getWasShared());
                     if (left.getPushed().getNumbers() > 0) {

@@ -8,8 +8,9 @@ import org.harbinger.api.Refusal;
  * A key and its quota. The cluster holds only a hash of the secret.
  *
  * @param pushGateway the gateway for whose sensors it may push readings; empty for an app's key
+ * @param feed whether it may read the feed of readings
  */
-public record ApiKey(String name, String secretHash, double queriesPerSecond, String pushGateway) {
+public record ApiKey(String name, String secretHash, double queriesPerSecond, String pushGateway, boolean feed) {
     /** Stands for the name of an app that sends no key. */
     public static final String ANONYMOUS = "(anonymous)";
 
@@ -32,11 +33,16 @@ public record ApiKey(String name, String secretHash, double queriesPerSecond, St
         if (!pushGateway.isEmpty()) {
             Names.requireId("push", pushGateway);
         }
-        boolean onlyPushes = queriesPerSecond == 0 && !pushGateway.isEmpty();
+        boolean needsNoQuota = queriesPerSecond == 0 && (feed || !pushGateway.isEmpty());
         Refusal.require(
-                onlyPushes || (queriesPerSecond > 0 && Double.isFinite(queriesPerSecond)),
+                needsNoQuota || (queriesPerSecond > 0 && Double.isFinite(queriesPerSecond)),
                 "queries_per_s",
                 "must be above 0");
+    }
+
+    /** A key that may not read the feed. */
+    public ApiKey(String name, String secretHash, double queriesPerSecond, String pushGateway) {
+        this(name, secretHash, queriesPerSecond, pushGateway, false);
     }
 
     /** An app's key. */

@@ -88,13 +88,17 @@ public final class Entries {
                         .setName(key.name())
                         .setSecretHash(key.secretHash())
                         .setQueriesPerS(key.queriesPerSecond())
-                        .setPushGateway(key.pushGateway()))
+                        .setPushGateway(key.pushGateway()).setFeed(key.feed()))
                 .build();
     }
 
     /** {@code cluster} with other settings. */
     public static ClusterEntry.Builder withSettings(ClusterEntry cluster, Settings settings) {
-        return cluster.toBuilder()
+        ClusterEntry.Builder changed = cluster.toBuilder().clearFeedHours().clearFeedShardMb();
+        if (!settings.hasUsualFeed()) {
+            changed.setFeedHours(settings.feedHours()).setFeedShardMb(settings.feedShardMb());
+        }
+        return changed
                 .setShardSensors(settings.shardSensors())
                 .setShardQueriesPerS(settings.shardQueriesPerSecond())
                 .setQualityPollS(settings.qualityPollSeconds())
@@ -114,7 +118,9 @@ public final class Entries {
                 entry.getDeadAfterS(),
                 entry.hasAppReadsPerHour() ? entry.getAppReadsPerHour() : Settings.DEFAULT.appReadsPerHour(),
                 entry.hasReplicas() ? entry.getReplicas() : Settings.DEFAULT.replicas(),
-                entry.hasMetadataReplicas() ? entry.getMetadataReplicas() : Settings.DEFAULT.metadataReplicas());
+                entry.hasMetadataReplicas() ? entry.getMetadataReplicas() : Settings.DEFAULT.metadataReplicas(),
+                entry.hasFeedHours() ? entry.getFeedHours() : Settings.DEFAULT.feedHours(),
+                entry.hasFeedShardMb() ? entry.getFeedShardMb() : Settings.DEFAULT.feedShardMb());
     }
 
     public static Server server(ServerEntry entry) {
@@ -145,6 +151,6 @@ public final class Entries {
     }
 
     static ApiKey key(KeyEntry entry) {
-        return new ApiKey(entry.getName(), entry.getSecretHash(), entry.getQueriesPerS(), entry.getPushGateway());
+        return new ApiKey(entry.getName(), entry.getSecretHash(), entry.getQueriesPerS(), entry.getPushGateway(), entry.getFeed());
     }
 }

@@ -1,5 +1,6 @@
 package org.harbinger.index.shard;
 
+import org.harbinger.index.feed.FeedLog;
 import org.harbinger.api.Names;
 import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.core.table.SensorTable;
@@ -20,11 +21,13 @@ final class Footprint {
 
     static long of(ShardState state) {
         SensorTable table = state.table;
+        FeedLog feed = state.feed.log();
         return table.slots() * (SLOT_BYTES + (table.mayHave(SensorTable.REPORTS) ? ARM_BYTES : 0))
                 + (long) table.slots() * Forecaster.USUAL_CACHE_BYTES
                 + table.textBytes()
                 + (table.slots() - table.size()) * DEPARTURE_BYTES
                 + table.outOfServiceTimes() * INTERVAL_BYTES
+                + (feed == null ? 0 : feed.heapBytes())
                 + state.fences.heapBytes()
                 + state.locationEpochs.heapBytes()
                 + state.partings.heapBytes()

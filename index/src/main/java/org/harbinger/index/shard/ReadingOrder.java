@@ -47,6 +47,12 @@ public final class ReadingOrder {
 
     /** @param askedSince whether it was measured for a probe that was sent after all that is known, whatever the clocks say */
     static Order admit(ShardState state, int slot, Observation seen, boolean askedSince) {
+        Order order = place(state, slot, seen, askedSince);
+        state.feed.admitted(seen, order);
+        return order;
+    }
+
+    private static Order place(ShardState state, int slot, Observation seen, boolean askedSince) {
         NewestObservation known = correctsHistory(state, slot, seen) ? null : known(state, slot, seen.heardMillis());
         if (known != null && !askedSince && followsOnlyByServers(state, seen, known)) {
             // The read stays the newest, so that the pushes after this one are compared with it too.

@@ -3,6 +3,7 @@ package org.harbinger.index.shard;
 import static java.util.Objects.requireNonNull;
 import static org.harbinger.index.shard.Observation.SLOWEST_RADIO_MILLIS;
 
+import org.harbinger.api.FeedReading;
 import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Family;
 import org.harbinger.api.Kind;
@@ -47,7 +48,9 @@ public final class Readings {
 
     static void learnAnswer(ShardState state, int slot, Close close, OpenCharge charge) {
         if (state.saferRules()) {
+            state.feed.begin(slot);
             state.replaced.around(state, slot, () -> takeAnswer(state, slot, close, charge));
+            state.feed.end(FeedReading.Source.READ, charge.getChargedAtMs());
         } else {
             OldRules.learnAnswer(state, slot, close, charge);
         }

@@ -1,5 +1,6 @@
 package org.harbinger.index.shard;
 
+import org.harbinger.api.ClusterVersion;
 import java.util.List;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
@@ -165,7 +166,9 @@ final class Registrar {
             if (!sameCapacity) {
                 state.contents.forecaster().forgetChances(slot);
             }
+            state.feed.begin(slot);
             state.forgetImpossibleReading(slot);
+            state.feed.end();
             state.followGateway(slot);
             table.setFlag(slot, SensorTable.FROZEN, false);
         } else {
@@ -271,6 +274,7 @@ final class Registrar {
 
     private void arrive(Registration row, Place command) {
         state.partings.forget(row.getId());
+        state.feed.follow(row.getCarried().getFeedStamp());
         Registration.Builder arriving = row.toBuilder();
         if (row.getCarried().hasOpenCharge()) {
             arriving.getCarriedBuilder().getOpenChargeBuilder().clearTickMs();
@@ -293,11 +297,19 @@ final class Registrar {
     }
 
     private void moveWithin(int oldSlot, Registration row, Place command) {
+        numberWaitingPush(oldSlot);
         Carried carried = carried(oldSlot);
         state.retire(oldSlot, change);
         int slot = state.install(row.toBuilder().setCarried(carried).build(), change, table.sentTickMillis(oldSlot));
         table.setFullAtMillis(slot, table.fullAtMillis(oldSlot));
         forgetIfElsewhere(slot, carried, command);
+    }
+
+    /** A move or a removal would drop a push that is waiting for its number, before the feed had it. */
+    private void numberWaitingPush(int slot) {
+        if (state.pushNumbers.isWaiting(slot) && state.owns(slot) && state.uses(ClusterVersion.RELEASE_0_5)) {
+            Pushes.show(state, slot);
+        }
     }
 
     private Carried carried(int slot) {
@@ -349,12 +361,13 @@ final class Registrar {
             return NOT_FOUND;
         }
         note(leaver.getId(), table.version(slot), Step.STEP_FROZEN, point(table.lat(slot), table.lon(slot)), null);
+        numberWaitingPush(slot);
         table.setFlag(slot, SensorTable.FROZEN, true);
         Carried.Builder carried = carried(slot).toBuilder();
         if (state.saferRules()) {
             carried.setSteppedAtMs(state.time.getSteps().getAtMs());
         }
-        return RowResult.newBuilder().setCarried(carried).build();
+        return RowResult.newBuilder().setCarried(carried.setFeedStamp(state.feed.clock())).build();
     }
 
     private RowResult depart(Leaver leaver) {
@@ -415,7 +428,9 @@ final class Registrar {
         } catch (Refusal | IllegalArgumentException problem) {
             return invalid(problem);
         }
+        state.feed.begin(slot);
         Histories.take(state, slot, model, upload.getOrder(), sparesUndated);
+        state.feed.end();
         state.modelVersions.set(slot, upload.getVersion());
         return RowResult.newBuilder().setModelVersion(upload.getVersion()).build();
     }

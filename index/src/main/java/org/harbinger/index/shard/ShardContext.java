@@ -1,5 +1,6 @@
 package org.harbinger.index.shard;
 
+import org.harbinger.index.feed.Feed;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -43,6 +44,7 @@ public final class ShardContext {
     private final ShiftAlerts alerts;
     private final DemandGossip demand;
     private final Sources sources;
+    private final Feed feed;
     private final AtomicBoolean compacting = new AtomicBoolean();
 
     public ShardContext(
@@ -66,6 +68,7 @@ public final class ShardContext {
         this.cacheBytesASlot = cacheBytesASlot;
         this.alerts = new ShiftAlerts(clock, rpc, replicas, topology, leaders::batched);
         this.sources = new Sources(clock, host.loops().getFirst(), rpc, topology);
+        this.feed = new Feed(host, clock, rpc, replicas, topology);
         this.demand = new DemandGossip(clock, rpc, replicas, topology, leaders);
     }
 
@@ -99,6 +102,10 @@ public final class ShardContext {
 
     public Sources sources() {
         return sources;
+    }
+
+    public Feed feed() {
+        return feed;
     }
 
     DemandGossip demand() {

@@ -1,5 +1,7 @@
 package org.harbinger.index.shard;
 
+import org.harbinger.index.feed.wire.FeedState;
+import org.harbinger.index.feed.FeedLog;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
@@ -68,8 +70,18 @@ public record ShardImage(StateHeader header, List<StoredSensor> rows, Collection
                 List.of());
     }
 
+    /** The whole shard, with its part of the feed. */
     public static Supplier<ShardImage> capture(ShardState state) {
-        return capture(state, state.info(), state.contents.oldestChange());
+        Supplier<ShardImage> sensors = capture(state, state.info(), state.contents.oldestChange());
+        FeedLog log = state.feed.log();
+        if (log == null) {
+            return sensors;
+        }
+        FeedState feed = log.capture();
+        return () -> {
+            ShardImage image = sensors.get();
+            return image.with(image.header.toBuilder().setFeed(feed));
+        };
     }
 
     /**

@@ -74,6 +74,8 @@ public final class ShardState {
     /** Its machine gives it its own, which outlasts a rebuild. */
     public ReplacedReadings replaced = new ReplacedReadings();
 
+    final FeedTap feed = new FeedTap(this);
+
     /** 0 for a sensor that has none. See {@link ReadCaps}. */
     public final NarrowColumn readCaps;
     /** Empty from cluster version 10. */

@@ -1,5 +1,7 @@
 package org.harbinger.index.shard;
 
+import org.harbinger.index.feed.wire.FeedStep;
+import org.harbinger.index.feed.FeedLog;
 import java.util.List;
 import java.util.stream.Stream;
 import org.harbinger.api.ClusterVersion;
@@ -49,6 +51,7 @@ final class ShardUpkeep {
         if (leading) {
             followKind(state, metadata);
             showDuePushes(state);
+            trimFeed(state, metadata);
         }
     }
 
@@ -82,6 +85,16 @@ final class ShardUpkeep {
             Observe.Builder observe = Observe.newBuilder().addAllDue(due);
             var _ = group.propose(
                     Command.newBuilder().setObserve(observe).build().toByteString());
+        }
+    }
+
+    private void trimFeed(ShardState state, Topology metadata) {
+        FeedLog feed = state.feed.log();
+        FeedStep step = feed == null || !context.clock().givesAges()
+                ? null
+                : feed.trimming(metadata.settings(), state.table.size(), clock.wallMillis());
+        if (step != null) {
+            var _ = group.propose(Command.newBuilder().setFeed(step).build().toByteString());
         }
     }
 

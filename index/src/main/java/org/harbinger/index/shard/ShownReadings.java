@@ -20,6 +20,7 @@ public final class ShownReadings {
         if (state.contents.forecaster().lastReadMillis(slot) <= takenMillis) {
             state.pushNumbers.setWaiting(slot, false);
         }
+        state.feed.numbered();
     }
 
     /** The sensor has sent a value that the forecasts have taken. */

@@ -123,6 +123,7 @@ final class Splitting {
 
     /** Adds what {@link #activate} needs to the result of a drop. */
     static Applied.Builder tellChild(ShardState parent, Applied.Builder result) {
+        result.setFeedStamp(parent.feed.clock());
         return parent.time.hasSteps() ? result.setSteps(parent.time.getSteps()) : result;
     }
 
@@ -131,6 +132,7 @@ final class Splitting {
             child.table.publish(Math.max(child.table.change(), activate.getParentChange()));
             child.awaitsActivation = false;
             child.writableToCell = child.contents.toCell();
+            child.feed.follow(activate.getFeedStamp());
             Misdating.catchUp(child, activate.getParentSteps());
         }
     }

@@ -52,6 +52,7 @@ public final class TouchedPlaces implements LongPredicate {
             case DEPART -> departures(table, command.getDepart().getRowsList());
             case SEAL -> new long[0]; // It stops only writes.
             case ABSORB -> command.getAbsorb().hasRows() ? new long[0] : null; // No search shows those yet.
+            case FEED -> new long[0];
             default -> null;
         };
     }

@@ -15,7 +15,7 @@ import org.harbinger.index.shard.wire.Push;
  */
 final class UnusableReadings {
     /** Stands in for the value. It is never shown or learnt, and it is neither "out of service" nor near a true value. */
-    private static final double NO_VALUE = Float.MAX_VALUE;
+    static final double NO_VALUE = Float.MAX_VALUE;
 
     private UnusableReadings() {}
 

@@ -34,7 +34,7 @@ final class Dispatcher implements AutoCloseable {
     private CompletableFuture<Reply> serveBlocking(Route.Blocking handler, Request request, Route.Access access) {
         String caller = switch (access) {
             case ANYONE -> HttpFront.STRANGER;
-            case SCRAPER, APP, PUSHER -> request.caller();
+            case SCRAPER, APP, PUSHER, FEED -> request.caller();
             case OPERATOR -> ApiKey.OPERATOR;
         };
         if (!slots.tryTake(caller, access)) {

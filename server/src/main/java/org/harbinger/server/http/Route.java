@@ -25,6 +25,8 @@ public record Route(
         APP,
         /** Keys that may push readings, and the operator. */
         PUSHER,
+        /** Keys that may read the feed of readings, and the operator. */
+        FEED,
         OPERATOR;
 
         boolean isOpen() {

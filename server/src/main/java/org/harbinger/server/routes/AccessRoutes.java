@@ -3,6 +3,7 @@ package org.harbinger.server.routes;
 import static org.harbinger.server.http.Route.Access.ANYONE;
 import static org.harbinger.server.http.Route.Access.OPERATOR;
 
+import org.harbinger.api.ClusterVersion;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,7 @@ public final class AccessRoutes {
             String name,
             double queriesPerSecond,
             @Nullable String push,
+            @Nullable Boolean feed,
             @Nullable String secretHash,
             @Nullable String secret,
             @Nullable Boolean off) {}
@@ -98,7 +100,7 @@ public final class AccessRoutes {
     /** Creates a key, or changes its quota. An existing key keeps its secret unless a new one is asked for. */
     private KeyView putKey(Request request) {
         Fields fields = request.fields()
-                .allowOnly(List.of("queries_per_s", "push", "new_secret", "secret_hash", "proposed_secret"));
+                .allowOnly(List.of("queries_per_s", "push", "feed", "new_secret", "secret_hash", "proposed_secret"));
         String name = request.pathValue();
         boolean keepSecret = !fields.flag("new_secret", false);
         Optional<String> givenHash =
@@ -111,6 +113,10 @@ public final class AccessRoutes {
         String push = fields.has("push") ? fields.id("push") : null;
         if (push != null && !push.isEmpty() && node.topology().gateway(push) == null) {
             throw Refusal.invalid("push", push + " is not a gateway here; add it first");
+        }
+        Boolean feed = fields.optionalFlag("feed");
+        if (Boolean.TRUE.equals(feed)) {
+            node.versions().require(ClusterVersion.RELEASE_0_5);
         }
         // The hash is chosen from the map that the write is conditional on, or it could be one revoked since.
         ApiKey key = request.write(() -> admin.changeKey(name, "".equals(push), old -> {
@@ -125,11 +131,16 @@ public final class AccessRoutes {
                             .isEmpty(),
                     "push",
                     "of an existing key can change only together with its secret; ask for a new secret");
-            double quota = gateway.isEmpty()
+            boolean readsFeed = feed != null ? feed : old.map(ApiKey::feed).orElse(false);
+            Refusal.require(
+                    !readsFeed || old.filter(was -> was.secretHash().equals(hash) && !was.feed()).isEmpty(),
+                    "feed",
+                    "can be given to an existing key only together with a new secret; ask for one");
+            double quota = gateway.isEmpty() && !readsFeed
                     ? fields.number("queries_per_s")
                     : fields.number(
                             "queries_per_s", old.map(ApiKey::queriesPerSecond).orElse(0.0));
-            return new ApiKey(name, hash, quota, gateway);
+            return new ApiKey(name, hash, quota, gateway, readsFeed);
         }));
         node.revocations().awaitSaved().join();
         LOG.info("Key '{}' now allows {} queries a second", name, key.queriesPerSecond());
@@ -159,6 +170,7 @@ public final class AccessRoutes {
                 key.name(),
                 key.queriesPerSecond(),
                 key.mayPush() ? key.pushGateway() : null,
+ key.feed() ? Boolean.TRUE : null,
                 withHash ? key.secretHash() : null,
                 secret,
                 metadata.isUnconfirmed(key.secretHash()) ? Boolean.TRUE : null);

@@ -3,6 +3,7 @@ package org.harbinger.server.routes;
 import static org.harbinger.server.http.Route.Access.ANYONE;
 import static org.harbinger.server.http.Route.Access.OPERATOR;
 
+import org.harbinger.api.ClusterVersion;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -110,6 +111,9 @@ public final class ClusterRoutes {
 
     private Settings changeSettings(Request request) {
         UnaryOperator<Settings> change = changeOfSettings(request.fields());
+        if (!change.apply(Settings.DEFAULT).hasUsualFeed()) {
+            node.versions().require(ClusterVersion.RELEASE_0_5);
+        }
         Settings saved = request.write(() -> admin.changeSettings(change));
         node.revocations().awaitSaved().join();
         return saved;
@@ -127,7 +131,9 @@ public final class ClusterRoutes {
                 fields.integer("dead_after_s", old.deadAfterSeconds()),
                 fields.number("app_reads_per_hour", old.appReadsPerHour()),
                 fields.integer("replicas", old.replicas()),
-                fields.integer("metadata_replicas", old.metadataReplicas()));
+                fields.integer("metadata_replicas", old.metadataReplicas()),
+ fields.integer("feed_hours", old.feedHours()),
+ fields.integer("feed_shard_mb", old.feedShardMb()));
         Objects.requireNonNull(change.apply(Settings.DEFAULT));
         return change;
     }

@@ -2,6 +2,7 @@ package org.harbinger.server.routes;
 
 import static org.harbinger.server.http.Route.Access.OPERATOR;
 
+import org.harbinger.api.ClusterVersion;
 import com.google.protobuf.ByteString;
 import java.time.Instant;
 import java.util.HashMap;
@@ -101,17 +102,20 @@ public final class RestoreRoutes {
 
     /** Throws a {@link Refusal} unless the fields are a key of a backup. */
     public static ApiKey keyOf(Fields fields) {
-        fields.allowOnly(List.of("name", "queries_per_s", "secret_hash", "push", "other_names"));
+        fields.allowOnly(List.of("name", "queries_per_s", "secret_hash", "push", "feed", "other_names"));
         return new ApiKey(
                 fields.text("name"),
                 fields.text("secret_hash"),
                 fields.number("queries_per_s"),
-                fields.text("push", ""));
+                fields.text("push", ""), fields.flag("feed", false));
     }
 
     private Map<String, Integer> key(Request request) {
         Fields fields = request.fields();
         ApiKey key = keyOf(fields);
+        if (key.feed()) {
+            node.versions().require(ClusterVersion.RELEASE_0_5);
+        }
         List<String> otherNames = fields.has("other_names") ? fields.texts("other_names") : List.of();
         return Map.of("saved", request.write(() -> admin.restoreKey(key, otherNames)) ? 1 : 0);
     }

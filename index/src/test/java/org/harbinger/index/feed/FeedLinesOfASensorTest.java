@@ -1,0 +1,153 @@
+package org.harbinger.index.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import org.harbinger.api.Answer;
+import org.harbinger.api.FeedReading;
+import org.harbinger.api.PushedReading;
+import org.harbinger.api.Sensor;
+import org.harbinger.api.WireNames;
+import org.harbinger.index.TestCluster;
+import org.harbinger.protocol.Radio.Reply;
+import org.junit.jupiter.api.Test;
+
+/** What each thing that a sensor can say adds to the feed. */
+class FeedLinesOfASensorTest {
+    private final TestCluster cluster = new TestCluster(1, 3);
+    private final FeedCity city = new FeedCity(cluster, 1);
+    private final Sensor dock = city.sensors.getFirst();
+    private final FeedCity.Reader reader = city.reader(null);
+
+    @Test
+    void aReadHasTheNumberAndTimeThatAnswersShow() {
+        Answer answer = cluster.demand(dock);
+
+        assertThat(lines()).containsExactly("1 7 read ok");
+        assertThat(reader.readings.getFirst().takenAtMillis()).isEqualTo(answer.rows().takenAtMillis(0));
+    }
+
+    @Test
+    void aRepeatedPushHasOneLine() {
+        long at = now();
+        push(value(3, at - 20), value(4, at - 10));
+        push(value(3, at - 20), value(4, at - 10));
+
+        assertThat(lines()).containsExactly("1 3 push ok", "2 4 push ok");
+    }
+
+    @Test
+    void aClosureAndADoubtHaveNoNumber() {
+        long at = now();
+        push(value(3, at - 40), PushedReading.outOfService(dock.id(), at - 30), value(4, at - 20));
+        push(PushedReading.unknown(dock.id(), at - 10));
+        push(PushedReading.unknown(dock.id(), at - 10));
+        push(value(5, at - 5));
+
+        assertThat(lines())
+                .containsExactly("1 3 push ok", "- - push out-of-service", "2 4 push ok", "- - push in-doubt", "3 5 push ok");
+        assertThat(reader.readings)
+                .extracting(reading -> at - reading.takenAtMillis())
+                .containsExactly(40L, 30L, 20L, 10L, 5L);
+    }
+
+    @Test
+    void aCorrectionSaysSo() {
+        long at = now();
+        push(value(3, at - 500).asOf(at - 400));
+        push(value(9, at - 500).asOf(at - 300));
+
+        assertThat(lines()).containsExactly("1 3 push ok", "2 9 push ok corrects");
+    }
+
+    @Test
+    void aPeakThatIsUploadedAfterALaterReadIsLate() {
+        cluster.runSeconds(30);
+        long before = now() - 20_000;
+        cluster.demand(dock);
+        push(value(20, before));
+        push(value(20, before));
+
+        assertThat(lines()).containsExactly("1 7 read ok", "- 20 push ok late");
+    }
+
+    @Test
+    void aPeakThatComesAndGoesDuringAReadIsKept() {
+        cluster.replyDelay = Duration.ofSeconds(3);
+        cluster.reply = Reply.NONE;
+        var _ = cluster.startSearch("s0", TestCluster.verifying(dock));
+        cluster.runSeconds(1);
+        push(value(20, now() - 20), value(2, now() - 10));
+        cluster.runSeconds(20);
+
+        assertThat(lines()).containsExactly("- 20 push ok", "2 2 push ok");
+    }
+
+    @Test
+    void soIsAWaitingPushOfASensorThatIsRemoved() {
+        cluster.replyDelay = Duration.ofSeconds(3);
+        var _ = cluster.startSearch("s0", TestCluster.verifying(dock));
+        cluster.runSeconds(1);
+        push(value(20, now() - 20));
+        cluster.await(cluster.registry().delete(dock.id()));
+
+        assertThat(lines()).containsExactly("2 20 push ok");
+    }
+
+    @Test
+    void anAnswerThatDisputesAPushIsGivenAsInDoubt() {
+        cluster.replyDelay = Duration.ofSeconds(3);
+        var _ = cluster.startSearch("s0", TestCluster.verifying(dock));
+        cluster.runSeconds(1);
+        push(value(20, now() - 20));
+        cluster.runSeconds(5);
+
+        assertThat(lines()).containsExactly("- 7 read in-doubt", "2 20 push in-doubt");
+    }
+
+    @Test
+    void aStoredSampleAndAnAnswerOfOutOfServiceNameTheirSources() {
+        cluster.reply = Reply.aged(6, 2_000);
+        cluster.demand(dock);
+        cluster.runSeconds(130);
+        cluster.reply = Reply.OUT_OF_SERVICE;
+        cluster.demand(dock);
+
+        assertThat(lines()).startsWith("1 6 stored ok").endsWith("- - read out-of-service");
+    }
+
+    @Test
+    void aPushFromBeforeAMoveHasNoLine() {
+        push(value(3, now() - 10));
+        cluster.runSeconds(10);
+        cluster.await(cluster.registry().put(Sensor.of(dock.id(), dock.kind(), dock.gateway(), 48.8, 2.3)));
+        push(value(4, now() - 5_000));
+
+        assertThat(lines()).containsExactly("1 3 push ok");
+    }
+
+    /** Never a whole second, which would stand for all of it. */
+    private long now() {
+        return cluster.sim.nowMillis() / 10 * 10 - 3;
+    }
+
+    private PushedReading value(double value, long atMillis) {
+        return PushedReading.of(dock.id(), value, atMillis);
+    }
+
+    private void push(PushedReading... readings) {
+        cluster.await(cluster.registry().push(List.of(readings), ""));
+    }
+
+    private List<String> lines() {
+        return reader.catchUp().readings.stream().map(FeedLinesOfASensorTest::describe).toList();
+    }
+
+    private static String describe(FeedReading reading) {
+        return (reading.seq().isPresent() ? reading.seq().getAsLong() : "-") + " "
+                + (reading.value().isPresent() ? (int) reading.value().getAsDouble() : "-") + " "
+                + WireNames.of(reading.source()) + " " + WireNames.of(reading.status())
+                + (reading.late() ? " late" : "") + (reading.corrects() ? " corrects" : "");
+    }
+}

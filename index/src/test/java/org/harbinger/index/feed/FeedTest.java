@@ -1,0 +1,282 @@
+package org.harbinger.index.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.harbinger.api.Family;
+import org.harbinger.api.FeedGap.Cause;
+import org.harbinger.api.FeedPage;
+import org.harbinger.api.FeedReading;
+import org.harbinger.api.Kind;
+import org.harbinger.api.PushedReading;
+import org.harbinger.api.Refusal;
+import org.harbinger.api.Sensor;
+import org.harbinger.index.Minorities;
+import org.harbinger.index.TestCluster;
+import org.harbinger.index.metadata.BackupMark;
+import org.junit.jupiter.api.Test;
+
+/** Paging, retention and gaps. */
+class FeedTest {
+    private static final int MOST_IN_A_CHUNK = 12_000;
+
+    @Test
+    void pagesOfAnySizeGiveTheSameReadingsAndCauseNoRead() {
+        FeedCity city = new FeedCity(new TestCluster(1, 3), 200);
+        city.push(3);
+        city.push(100);
+        int contacts = city.cluster.transmissions.size();
+
+        FeedCity.Reader whole = city.reader(null).catchUp();
+
+        whole.assertHasAll();
+        assertThat(whole.pages).isLessThan(6);
+        assertThat(city.reader(null).catchUp(333).readings).isEqualTo(whole.readings);
+        assertThat(city.cluster.await(city.ask("s1", null, 1, 0)).readings()).containsExactly(whole.readings.getFirst());
+        assertThat(city.cluster.transmissions).hasSize(contacts);
+    }
+
+    @Test
+    void aWaitingReaderGetsTheNextReadingWithinASecond() {
+        FeedCity city = new FeedCity(new TestCluster(2, 3), 200);
+        city.push(1);
+        CompletableFuture<FeedPage> waiting = city.ask("s2", FeedPage.NOW, 100, 30_000);
+        city.cluster.runSeconds(10);
+        assertThat(waiting).isNotDone();
+
+        push(city, "d7", 5);
+        city.cluster.runSeconds(1);
+
+        assertThat(waiting.getNow(null).readings()).extracting(FeedReading::id).containsExactly("d7");
+    }
+
+    @Test
+    void aCursorDoesNotGrowWithTheShardsAndOutlastsTheirSplits() {
+        FeedCity city = new FeedCity(new TestCluster(3, 3), 20);
+        city.push(2);
+        FeedCity.Reader reader = city.reader(null).catchUp();
+        int length = reader.cursor.length();
+        city.push(2);
+
+        city.sensors.clear();
+        city.sensors.addAll(city.cluster.register(1_500));
+        city.cluster.settle();
+        city.push(2);
+        city.cluster.runSeconds(16); // A push that meets one of the planner's reads waits for its number.
+
+        assertThat(city.cluster.node().topology().shardsOf(TestCluster.KIND)).hasSizeGreaterThan(20);
+        reader.catchUp(100).assertHasAll();
+        assertThat(reader.cursor).hasSize(length).hasSizeLessThan(100);
+    }
+
+    @Test
+    void readingsOutlastEveryServerThatSavedThem() {
+        TestCluster cluster = TestCluster.withThreeCopies(4, 3);
+        FeedCity city = new FeedCity(cluster, 60);
+        city.push(400);
+        List.of("s3", "s4", "s5").forEach(cluster::start);
+        cluster.settle();
+
+        for (String old : List.of("s0", "s1", "s2")) {
+            cluster.await(cluster.node("s5").admin().drain(old, true));
+        }
+        cluster.sim.runUntil(
+                () -> cluster.running().stream().limit(3).allMatch(old -> cluster.node(old).groups().isEmpty()),
+                Duration.ofMinutes(3));
+        cluster.runSeconds(5);
+        List.of("s0", "s1", "s2").forEach(old -> cluster.machine(old).crash());
+
+        city.reader(null).catchUp().assertHasAll();
+        assertThat(cluster.node().feed().lackingChunks()).isZero();
+    }
+
+    @Test
+    void aPowerCutLosesNothingEvenIfNoChunkCouldBeWritten() {
+        TestCluster cluster = new TestCluster(5, 3);
+        FeedCity city = new FeedCity(cluster, 30);
+        cluster.running().forEach(server -> cluster.machine(server).disk().setFullFor("feed"));
+        city.push(700);
+        cluster.runSeconds(20);
+
+        List<String> servers = cluster.running();
+        servers.forEach(server -> cluster.machine(server).losePower());
+        servers.forEach(cluster::start);
+        cluster.settle();
+
+        city.reader(null).catchUp().assertHasAll();
+    }
+
+    @Test
+    void anUnreadableFileIsTakenFromAnotherServer() {
+        TestCluster cluster = new TestCluster(6, 3);
+        FeedCity city = new FeedCity(cluster, 30);
+        city.push(400);
+        cluster.runSeconds(2);
+
+        assertThat(cluster.machine("s0").disk().makeUnreadable("feed-")).isPresent();
+
+        city.reader(null).catchUp().assertHasAll();
+    }
+
+    @Test
+    void aFileThatNoServerHasIsAGapAndTheRestIsGiven() {
+        TestCluster cluster = new TestCluster(7, 1);
+        FeedCity city = new FeedCity(cluster, 30);
+        city.push(700);
+        cluster.runSeconds(2);
+        assertThat(cluster.machine("s0").disk().makeUnreadable("feed-")).isPresent();
+
+        FeedCity.Reader reader = city.reader(null).catchUp();
+
+        assertThat(reader.causes()).containsExactly(Cause.LOST);
+        assertThat(reader.readings).hasSizeBetween(city.pushed.size() - MOST_IN_A_CHUNK, city.pushed.size() - 1);
+    }
+
+    @Test
+    void aReaderThatFallsBehindTheBytesIsToldAndANewOneIsNot() {
+        TestCluster cluster = new TestCluster(8, 3);
+        FeedCity city = new FeedCity(cluster, 30);
+        cluster.await(cluster.admin().changeSettings(old -> old.withFeed(72, 1)));
+        FeedCity.Reader behind = city.reader(null).catchUp();
+        FeedCity.Reader keepingUp = city.reader(null).catchUp();
+
+        for (int round = 0; round < 10; round++) {
+            city.push(500);
+            keepingUp.catchUp();
+        }
+        cluster.runSeconds(3);
+
+        keepingUp.assertHasAll();
+        assertThat(behind.catchUp().causes()).containsExactly(Cause.EXPIRED);
+        FeedCity.Reader fresh = city.reader(null).catchUp();
+        assertThat(fresh.gaps).isEmpty();
+        assertThat(fresh.readings).hasSizeBetween(50_000, 100_000);
+        assertThat(keepingUp.readings).endsWith(fresh.readings.toArray(FeedReading[]::new));
+    }
+
+    @Test
+    void readingsExpireWithTimeButAnIdleCursorDoesNot() {
+        TestCluster cluster = new TestCluster(9, 1);
+        FeedCity city = new FeedCity(cluster, 2);
+        cluster.await(cluster.admin().changeSettings(old -> old.withFeed(1, 256)));
+        cluster.gateway("north").crash();
+        cluster.gateway("south").crash();
+        FeedCity.Reader behind = city.reader(null).catchUp();
+        city.push(2);
+        FeedCity.Reader idle = city.reader(null).catchUp();
+
+        cluster.runSeconds(3_500);
+        city.reader(null).catchUp().assertHasAll();
+        cluster.runSeconds(4_500);
+
+        idle.catchUp().assertHasAll();
+        assertThat(behind.catchUp().causes()).containsExactly(Cause.EXPIRED);
+        assertThat(behind.readings).isEmpty();
+    }
+
+    @Test
+    void aForcedRecoveryIsAGapForOldAndNewReaders() {
+        TestCluster cluster = new TestCluster(10, 3);
+        FeedCity city = new FeedCity(cluster, 100);
+        city.push(2);
+        FeedCity.Reader old = city.reader(null).catchUp();
+        city.push(2);
+        cluster.runSeconds(2);
+        List.of("s1", "s2").forEach(lost -> cluster.machine(lost).crash());
+        cluster.runSeconds(10);
+        assertThat(cluster.refusal(city.ask("s0", old.cursor, 10, 0)).code()).isEqualTo(Refusal.Code.UNAVAILABLE);
+
+        Minorities.recoverAsEarlierRelease(cluster, List.of("s1", "s2"), "");
+        cluster.runSeconds(10);
+        city.push(2);
+
+        for (FeedCity.Reader reader : List.of(old.catchUp(), city.reader(null).catchUp())) {
+            assertThat(reader.gaps).hasSize(1);
+            assertThat(reader.causes()).containsExactly(Cause.RECOVERY);
+            assertThat(reader.names()).isEqualTo(city.pushed.stream().sorted().toList());
+        }
+    }
+
+    @Test
+    void soIsARestore() {
+        TestCluster cluster = new TestCluster(11, 3);
+        FeedCity city = new FeedCity(cluster, 10);
+        FeedCity.Reader reader = city.reader(null).catchUp();
+
+        cluster.await(cluster.admin().markRestore(true));
+        cluster.await(cluster.admin().beginRestore(0));
+        cluster.await(cluster.admin().endRestore(BackupMark.NONE));
+        city.push(1);
+
+        assertThat(reader.catchUp().causes()).containsExactly(Cause.RESTORE);
+        assertThat(reader.readings).hasSize(10);
+    }
+
+    @Test
+    void soIsACursorOfAnotherCluster() {
+        FeedCity first = new FeedCity(new TestCluster(12, 1), 10);
+        first.push(1);
+        FeedCity second = new FeedCity(new TestCluster(13, 1), 5);
+        second.push(1);
+
+        FeedCity.Reader reader = second.reader(first.reader(null).catchUp().cursor).catchUp();
+
+        assertThat(reader.causes()).containsExactly(Cause.OTHER_CLUSTER);
+        assertThat(reader.readings).hasSize(5);
+    }
+
+    @Test
+    void aNewKindIsReadFromItsStartAndItsDeletionIsAGap() {
+        TestCluster cluster = new TestCluster(14, 3);
+        FeedCity city = new FeedCity(cluster, 10);
+        city.push(1);
+        FeedCity.Reader reader = city.reader(null).catchUp();
+
+        cluster.await(cluster.admin().putKind(new Kind("bin", "%", Family.CONTINUOUS, 0, 100)));
+        cluster.await(cluster.registry().put(Sensor.of("b", "bin", "north", 51, 0)));
+        push(city, "b", 12.5);
+        assertThat(reader.catchUp().readings.getLast().value()).hasValue(12.5);
+        FeedPage ofKind = cluster.await(cluster.node().feed().read(new Feed.Ask("bin", null, 10, 0), () -> true));
+        assertThat(ofKind.readings()).extracting(FeedReading::kind).containsExactly("bin");
+        assertThat(reader.gaps).isEmpty();
+
+        cluster.await(cluster.registry().delete("b"));
+        cluster.await(cluster.admin().deleteKind("bin"));
+        cluster.runSeconds(2);
+        assertThat(reader.catchUp().causes()).containsExactly(Cause.KIND_DELETED);
+    }
+
+    @Test
+    void aDamagedCursorOrOneOfAnotherKindIsRefused() {
+        FeedCity city = new FeedCity(new TestCluster(15, 1), 1);
+        String cursor = city.reader(null).catchUp().cursor;
+
+        for (String bad : List.of(cursor.substring(1), cursor.substring(0, cursor.length() - 2), "x", "é", "AAAAAA")) {
+            assertThat(city.cluster.refusal(city.ask("s0", bad, 1, 0)).parameter()).isEqualTo("after");
+        }
+        Feed.Ask ofKind = new Feed.Ask(TestCluster.KIND, cursor, 1, 0);
+        assertThat(city.cluster.refusal(city.cluster.node().feed().read(ofKind, () -> true)).parameter())
+                .isEqualTo("kind");
+    }
+
+    @Test
+    void itIsRefusedUntilTheUpgradeIsFinalizedAndStartsThen() {
+        TestCluster cluster = TestCluster.upgradedFrom(9, 16, 3);
+        FeedCity city = new FeedCity(cluster, 10);
+        city.push(1);
+        assertThat(cluster.refusal(city.ask("s0", null, 1, 0))).hasMessageContaining("upgrade finalize");
+
+        cluster.await(cluster.node().upgrade().finalizeUpgrade());
+        city.pushed.clear();
+        city.push(1);
+
+        city.reader(null).catchUp().assertHasAll();
+    }
+
+    private static void push(FeedCity city, String id, double value) {
+        long atMillis = city.cluster.sim.nowMillis() - 1;
+        city.cluster.await(city.cluster.registry().push(List.of(PushedReading.of(id, value, atMillis)), ""));
+    }
+}
