@@ -56,6 +56,7 @@ record Replicated(SortedMap<String, Message> pieces) {
         pieces.put(
                 HEADER,
                 header.toBuilder()
+                        .clearFeed()
                         .clearPlanner()
                         .clearCalibration()
                         .clearCompared()
@@ -64,6 +65,8 @@ record Replicated(SortedMap<String, Message> pieces) {
                         .clearPinFloors()
                         .clearRows()
                         .build());
+        // A snapshot has the bytes of those chunks of the feed that its server has yet to sync.
+        pieces.put("the feed", header.getFeed().toBuilder().clearUnsaved().build());
         for (int left = header.getRows(); left > 0; left--) {
             StoredSensor row = StoredSensor.parseDelimitedFrom(in);
             if (row.getRemovedChange() == 0) {
