@@ -96,7 +96,12 @@ class Http:
         if reply.getheader("Content-Encoding") == "gzip":
             data = gzip.decompress(data)
         content_type = reply.getheader("Content-Type", "")
-        body = json.loads(data) if "json" in content_type else data.decode(errors="replace")
+        body: Any = data.decode(errors="replace")
+        if cursor := reply.getheader("Harbinger-Cursor"):
+            exchange.update(cursor=cursor, more=reply.getheader("Harbinger-More") == "true")
+            body = [json.loads(line) for line in data.splitlines()]
+        elif "json" in content_type:
+            body = json.loads(data)
         if content_type == mvt.MEDIA_TYPE:
             body = mvt.properties(data, "cells")
         if reply.getheader("Harbinger-Holders"):

@@ -6,6 +6,7 @@ from lies import (
     contacts,
     devices,
     episodes,
+    feed,
     figures,
     forcing,
     forms,

@@ -23,7 +23,7 @@ final class Workload {
     private static final int SENSORS_A_WRITE = 2;
 
     /** Half of the sensors send uplinks in the seeds of these millions. Others keep the plans that they had. */
-    private static final List<Long> UPLINK_MILLIONS = List.of(12L, 15L, 17L, 22L, 25L, 27L);
+    private static final List<Long> UPLINK_MILLIONS = List.of(12L, 15L, 17L, 22L, 25L, 27L, 43L);
 
     /** Apps also ask about polygons and routes in the seeds of these millions. */
     private static final List<Long> SHAPE_MILLIONS = List.of(18L, 28L);
@@ -40,7 +40,14 @@ final class Workload {
     /** In the seeds of these millions, shards also merge. */
     private static final List<Long> MERGE_MILLIONS = List.of(12L, 13L, 22L, 23L, 33L);
 
+    /** A reader follows the feed of readings in the seeds of these millions. */
+    private static final List<Long> FEED_MILLIONS = List.of(12L, 22L, 33L, 43L);
+
     private Workload() {}
+
+    static boolean hasFeedReader(long seed) {
+        return FEED_MILLIONS.contains(seed / 1_000_000);
+    }
 
     static boolean hasMerges(long seed) {
         return MERGE_MILLIONS.contains(seed / 1_000_000);

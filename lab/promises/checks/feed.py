@@ -1,0 +1,35 @@
+"""Holds the feed of readings to its order, and to the readings that answers showed."""
+
+from checks.history import History
+from checks.search import unix_ms
+from checks.shown import Shown
+from checks.verdict import Verdict
+
+DISASTERS = "loss", "recovered", "new cluster", "restored"
+
+
+def check(history: History, verdict: Verdict) -> None:
+    disasters = [event for op in DISASTERS for event in history.of(op)]
+    last_seqs: dict[str, int] = {}
+    for page in history.of("feed"):
+        explained = page["status"] != 410 or any(disaster["t0"] < page["t1"] for disaster in disasters)
+        verdict.expect("P171", "only a recovery or a restore causes a gap", explained, page)
+        if history.is_calm(page["t0"] - 2000, page["t1"]) and page["status"] != 401:
+            verdict.expect("P171", "the feed is served outside faults", page["status"] in (200, 410), page)
+        for id, seq, _, _ in page["lines"]:
+            if seq is not None:
+                rises = seq > last_seqs.get(id, 0)
+                verdict.expect("P170", "a sensor's numbers rise in the feed", rises, id, seq, page["t0"])
+                last_seqs[id] = seq
+
+
+def check_shown(history: History, verdict: Verdict, shown: Shown) -> None:
+    pages = history.of("feed")
+    fed = {(id, seq): (value, taken_at) for page in pages for id, seq, value, taken_at in page["lines"]}
+    last_gap = max((page["t1"] for page in pages if page["status"] == 410), default=0)
+    caught_up = max((page["t0"] for page in pages if page["status"] == 200 and not page["more"]), default=0)
+    for id, seq, value, taken_at in shown.readings:
+        # It goes by when each was taken, since a restore shows a reading from before its gap under a new number.
+        if unix_ms(taken_at) > last_gap and shown.first_reply[id, seq][0] < caught_up:
+            details = id, seq, value, taken_at, fed.get((id, seq))
+            verdict.expect("P170", "the feed has every reading that was shown", details[-1] == details[2:4], *details)
