@@ -122,7 +122,7 @@ final class BackupFile {
             double queriesPerSecond,
             String secretHash,
             @Nullable String push,
- @Nullable Boolean feed) {
+            @Nullable Boolean feed) {
         boolean mayPush() {
             return push != null && !push.isEmpty();
         }

@@ -41,7 +41,9 @@ final class CursorFile implements AutoCloseable {
         }
         String text = Files.size(file) > MOST_BYTES
                 ? "?"
-                : new String(Files.readAllBytes(file), StandardCharsets.UTF_8).replace("\uFEFF", "").strip();
+                : new String(Files.readAllBytes(file), StandardCharsets.UTF_8)
+                        .replace("\uFEFF", "")
+                        .strip();
         if (!text.matches("[\\w-]*")) {
             throw new IOException(file + " holds something other than a cursor, and was left as it is");
         }

@@ -17,7 +17,8 @@ import tools.jackson.databind.JsonNode;
 
 @Command(
         name = "keys",
-        description = "Lists, creates and revokes the keys of apps, of sources that push readings, and of readers of the feed.",
+        description =
+                "Lists, creates and revokes the keys of apps, of sources that push readings, and of readers of the feed.",
         footer = "  harbinger keys")
 final class KeysCommand implements Runnable {
     @Mixin
@@ -50,7 +51,8 @@ final class KeysCommand implements Runnable {
                             description = "Let it push readings of this gateway's sensors.")
                     @Nullable
                     String push,
-            @Option(names = "--feed", negatable = true, description = "Let it read the feed of all readings.") @Nullable Boolean feed,
+            @Option(names = "--feed", negatable = true, description = "Let it read the feed of all readings.") @Nullable
+                    Boolean feed,
             // Ends a key's old secret; there is no gain to measure. Off, since a change of quota must not lock its app
             // out. Turn it on when the secret is lost or has leaked. See journal/bugs/revoked-key-returns.md.
             @Option(names = "--new-secret", description = "Replace the secret of an existing key.") boolean newSecret) {

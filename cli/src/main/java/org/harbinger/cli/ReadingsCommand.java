@@ -1,9 +1,9 @@
 package org.harbinger.cli;
 
 import java.io.FileDescriptor;
-import java.nio.file.Files;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -59,14 +59,16 @@ final class ReadingsCommand implements Callable<Integer> {
     @Option(
             names = "--after",
             paramLabel = "CURSOR",
-            description = "Where to start if no cursor file says: a cursor, or 'now'. Default: the oldest that is kept.")
+            description =
+                    "Where to start if no cursor file says: a cursor, or 'now'. Default: the oldest that is kept.")
     @Nullable
     String after;
 
     @Option(
             names = "--each-page",
             paramLabel = "COMMAND",
-            description = "Give each page to this shell command, on its standard input. The place is saved only if it succeeds.")
+            description =
+                    "Give each page to this shell command, on its standard input. The place is saved only if it succeeds.")
     @Nullable
     String eachPage;
 

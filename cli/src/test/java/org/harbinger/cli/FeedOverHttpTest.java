@@ -85,12 +85,14 @@ class FeedOverHttpTest {
                 .failsWithin(Duration.ofMinutes(1))
                 .withThrowableThat()
                 .withMessageContaining("new secret");
-        assertThat(server.operator.call("GET", "/v1/keys", null).join().findValues("feed")).hasSize(1);
+        assertThat(server.operator.call("GET", "/v1/keys", null).join().findValues("feed"))
+                .hasSize(1);
     }
 
     @Test
     void badParametersAreNamed() {
-        for (String bad : List.of("limit=0", "limit=10001", "wait_s=61", "wait_s=-1", "after=abc", "kind=none", "x=1")) {
+        for (String bad :
+                List.of("limit=0", "limit=10001", "wait_s=61", "wait_s=-1", "after=abc", "kind=none", "x=1")) {
             HttpResponse<String> refusal = get(bad, key).join();
             assertThat(refusal.statusCode()).as(bad).isEqualTo(400);
             assertThat(refusal.body()).contains("\"parameter\":\"" + bad.substring(0, bad.indexOf('=')));
@@ -99,15 +101,20 @@ class FeedOverHttpTest {
 
     @Test
     void theNinthOpenRequestIsRefusedAndARevokedKeyGetsNoMore() {
-        String cursor = get("", key).join().headers().firstValue("Harbinger-Cursor").orElseThrow();
-        List<CompletableFuture<HttpResponse<String>>> waits =
-                IntStream.range(0, 9).mapToObj(_ -> get("wait_s=60&after=" + cursor, key)).toList();
+        String cursor =
+                get("", key).join().headers().firstValue("Harbinger-Cursor").orElseThrow();
+        List<CompletableFuture<HttpResponse<String>>> waits = IntStream.range(0, 9)
+                .mapToObj(_ -> get("wait_s=60&after=" + cursor, key))
+                .toList();
         CompletableFuture.anyOf(waits.toArray(CompletableFuture[]::new)).join();
 
         server.operator.remove("/v1/keys/archive").join();
         push(1);
 
-        assertThat(waits).extracting(wait -> wait.join().statusCode()).containsOnlyOnce(429).containsOnly(429, 401);
+        assertThat(waits)
+                .extracting(wait -> wait.join().statusCode())
+                .containsOnlyOnce(429)
+                .containsOnly(429, 401);
     }
 
     @Test
@@ -171,7 +178,12 @@ class FeedOverHttpTest {
 
     private String foreignCursor(String kind) throws IOException {
         try (OneServer other = new OneServer(folder.resolve("other"))) {
-            return other.client.feed(other.token).ofKind(kind).next(null, Duration.ZERO).join().cursor();
+            return other.client
+                    .feed(other.token)
+                    .ofKind(kind)
+                    .next(null, Duration.ZERO)
+                    .join()
+                    .cursor();
         }
     }
 
@@ -190,7 +202,11 @@ class FeedOverHttpTest {
     }
 
     private String makeKey(String name, Map<String, Object> terms) {
-        return server.operator.call("PUT", "/v1/keys/" + name, terms).join().path("secret").asString();
+        return server.operator
+                .call("PUT", "/v1/keys/" + name, terms)
+                .join()
+                .path("secret")
+                .asString();
     }
 
     private void push(double... values) {
@@ -199,7 +215,12 @@ class FeedOverHttpTest {
                     ? PushedReading.outOfService(ID, takenMillis)
                     : PushedReading.of(ID, value, takenMillis);
             takenMillis += 1_000;
-            assertThat(server.client.pusher(server.token).push(List.of(reading)).join().refused()).isEmpty();
+            assertThat(server.client
+                            .pusher(server.token)
+                            .push(List.of(reading))
+                            .join()
+                            .refused())
+                    .isEmpty();
         }
     }
 

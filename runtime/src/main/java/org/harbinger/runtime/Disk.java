@@ -27,4 +27,9 @@ public interface Disk {
 
     /** Deletes a file if it exists. Streams that are reading it carry on. A crash may bring it back. */
     void delete(String name) throws IOException;
+
+    /** How much more this process could write. */
+    default long freeBytes() throws IOException {
+        return Long.MAX_VALUE;
+    }
 }

@@ -149,6 +149,11 @@ public final class FileDisk implements Disk, Closeable {
         Files.deleteIfExists(path(name));
     }
 
+    @Override
+    public long freeBytes() throws IOException {
+        return Files.getFileStore(folder).getUsableSpace();
+    }
+
     /** Waits for the syncs under way, then unlocks the folder. */
     @Override
     public void close() throws IOException {

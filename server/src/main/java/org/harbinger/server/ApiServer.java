@@ -1,6 +1,5 @@
 package org.harbinger.server;
 
-import org.harbinger.server.routes.FeedRoute;
 import io.micrometer.core.instrument.Counter;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
@@ -100,7 +99,8 @@ public final class ApiServer implements AutoCloseable {
         routes.add(ReadingsRoute.of(node, gatekeeper::keyOfPush));
         routes.addAll(new SourceRoutes(node, gatekeeper::keyOfPush).routes());
         Counter fed = metrics.counter("feed.readings", "Readings given to readers of the feed");
-        feed = new FeedRoute(node, fed::increment, metrics.counter("feed.gaps", "Gaps stated to readers of the feed")::increment);
+        feed = new FeedRoute(
+                node, fed::increment, metrics.counter("feed.gaps", "Gaps stated to readers of the feed")::increment);
         routes.add(feed.route());
         watches = new WatchRoute(node, shapes, gatekeeper::permitWatch, WatchMetrics.register(node, metrics));
         routes.addAll(watches.routes());
@@ -116,7 +116,10 @@ public final class ApiServer implements AutoCloseable {
         metrics.countContacts(node.audit());
         metrics.watchField(node);
         new ClusterMetrics(node, metrics).register();
-        metrics.gauge("feed.files.lacking", "Files of the feed that this server has yet to copy", () -> node.feed().lackingChunks());
+        metrics.gauge(
+                "feed.files.lacking",
+                "Files of the feed that this server has yet to copy",
+                () -> node.feed().lackingChunks());
         metrics.gauge("disk.full", "1 if this server's disk takes no writes", () -> node.isDiskFull() ? 1 : 0);
         metrics.gauge("cluster.version", "The cluster version that this server uses", node::clusterVersion);
         metrics.gauge("caught.up", "1 if every replica here is up to date", () -> node.isCaughtUp() ? 1 : 0);

@@ -234,7 +234,8 @@ final class Gatekeeper implements HttpFront.Guard {
         ApiKey key = secret == null ? null : knownKey(metadata, secret);
         if (key == null || !key.feed()) {
             throw unauthorized(
-                    API_KEY, "the feed needs a key that was made with --feed, as " + API_KEY + ", or the operator's token");
+                    API_KEY,
+                    "the feed needs a key that was made with --feed, as " + API_KEY + ", or the operator's token");
         }
         if (spends) {
             node.audit().recent().add(Figure.APP_REQUESTS, key.caller());
@@ -244,7 +245,8 @@ final class Gatekeeper implements HttpFront.Guard {
                 throw new Refusal(
                         Refusal.Code.OVER_QUOTA,
                         API_KEY,
-                        "a key may ask each server for " + FEED_PAGES_PER_SECOND + " pages of the feed a second; use wait_s");
+                        "a key may ask each server for " + FEED_PAGES_PER_SECOND
+                                + " pages of the feed a second; use wait_s");
             }
         }
         return key.caller();
@@ -333,7 +335,8 @@ final class Gatekeeper implements HttpFront.Guard {
         }
         ApiKey key = knownKey(metadata, secret);
         if (key.queriesPerSecond() == 0) {
-            throw unauthorized(API_KEY, key.feed() ? "that key has no quota for searches" : "that key can only push readings");
+            throw unauthorized(
+                    API_KEY, key.feed() ? "that key has no quota for searches" : "that key can only push readings");
         }
         return new Allowance(
                 key.caller(),

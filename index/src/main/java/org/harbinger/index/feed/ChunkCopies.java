@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 final class ChunkCopies {
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
     private static final long LOOK_NANOS = 1_000_000_000;
-    private static final int LOOKS_PER_SWEEP = 60;
+    private static final int LOOKS_PER_SWEEP = 30;
     private static final long UNLISTED_NANOS = 3_600_000_000_000L;
 
     /** Together, these keep copying under 32 MB a second. */
@@ -52,6 +52,7 @@ final class ChunkCopies {
     private final Replicas replicas;
     private final Supplier<Topology> topology;
     private final ChunkFiles files;
+    private final DiskRoom room;
     private final AtomicBoolean started = new AtomicBoolean();
 
     /** The last server that had a chunk which its group's members lacked. It is likely to have the next one too. */
@@ -69,6 +70,7 @@ final class ChunkCopies {
         this.replicas = replicas;
         this.topology = topology;
         this.files = new ChunkFiles(host, this::start);
+        this.room = new DiskRoom(host.disk(), files);
         rpc.register(Service.FEED_CHUNK.number(), (_, request) -> files.read(Futures.parse(Chunk.parser(), request)));
         if (!files.savedIds().isEmpty()) {
             start();
@@ -77,6 +79,11 @@ final class ChunkCopies {
 
     ChunkFiles files() {
         return files;
+    }
+
+    /** See {@link DiskRoom#shedThrough}. */
+    long shedThrough() {
+        return room.shedThrough();
     }
 
     /** How many chunks this server's replicas list that it does not have. */
@@ -108,7 +115,8 @@ final class ChunkCopies {
         List<List<String>> turns = new ArrayList<>(likely.stream().map(List::of).toList());
         if (everywhere) {
             metadata.serverNames().stream()
-                    .filter(server -> !server.equals(rpc.self()) && !metadata.isDown(server) && !likely.contains(server))
+                    .filter(server ->
+                            !server.equals(rpc.self()) && !metadata.isDown(server) && !likely.contains(server))
                     .gather(Gatherers.windowFixed(STRANGERS_AT_ONCE))
                     .forEach(turns::add);
         }
@@ -123,16 +131,24 @@ final class ChunkCopies {
                             RetryDeadline.notYet("a server that may hold a part of the feed does not answer"));
         }
         List<String> servers = turns.get(turn);
-        return Futures.each(servers, server -> rpc.call(server, Service.FEED_CHUNK.number(), chunk.toByteString(), TIMEOUT)
-                        .handle((bytes, failure) -> Map.entry(failure == null, failure == null ? bytes : ByteString.EMPTY)))
+        return Futures.each(
+                        servers,
+                        server -> rpc.call(server, Service.FEED_CHUNK.number(), chunk.toByteString(), TIMEOUT)
+                                .handle((bytes, failure) ->
+                                        Map.entry(failure == null, failure == null ? bytes : ByteString.EMPTY)))
                 .thenCompose(replies -> {
                     for (int i = 0; i < replies.size(); i++) {
                         if (ChunkFiles.isWhole(chunk, replies.get(i).getValue())) {
                             lastHolder = servers.get(i);
-                            return CompletableFuture.completedFuture(replies.get(i).getValue());
+                            return CompletableFuture.completedFuture(
+                                    replies.get(i).getValue());
                         }
                     }
-                    return ask(turns, turn + 1, chunk, allAnswered && replies.stream().allMatch(Map.Entry::getKey));
+                    return ask(
+                            turns,
+                            turn + 1,
+                            chunk,
+                            allAnswered && replies.stream().allMatch(Map.Entry::getKey));
                 });
     }
 
@@ -145,14 +161,16 @@ final class ChunkCopies {
 
     private void lookLater() {
         loop.schedule(LOOK_NANOS, () -> {
-            var _ = Futures.done().thenComposeAsync(_ -> look(), host.background()).whenComplete((_, _) -> lookLater());
+            var _ = Futures.done()
+                    .thenComposeAsync(_ -> look(), host.fileWork())
+                    .whenComplete((_, _) -> lookLater());
         });
     }
 
     private CompletableFuture<Void> look() {
         boolean sweeps = ++looks % LOOKS_PER_SWEEP == 0;
         if (sweeps) {
-            deleteUnlisted();
+            sweep();
         }
         return files.takeLacking() || sweeps ? Futures.inTurn(replicas.groups(), this::copyFor) : Futures.done();
     }
@@ -162,7 +180,9 @@ final class ChunkCopies {
     }
 
     private List<Chunk> lackedBy(Group group) {
-        return listedBy(group).stream().filter(chunk -> !files.has(chunk.getId())).toList();
+        return listedBy(group).stream()
+                .filter(chunk -> chunk.getLast() > room.shedThrough() && !files.has(chunk.getId()))
+                .toList();
     }
 
     /** Newest first, since readers want those. Once a chunk is found nowhere, the rest are sought only in likely places. */
@@ -175,14 +195,16 @@ final class ChunkCopies {
                     if (!files.hasRoom() || !Objects.equals(replicas.local(group.id()), group)) {
                         throw RetryDeadline.notYet("the disk is behind, or the replica has left");
                     }
-                    return Futures.each(batch, chunk -> find(group.id(), chunk, everywhere.get())
-                                    .thenAccept(bytes -> {
-                                        if (bytes.isEmpty()) {
-                                            everywhere.set(false);
-                                        } else {
-                                            files.save(chunk.getId(), bytes);
-                                        }
-                                    }))
+                    return Futures.each(
+                                    batch,
+                                    chunk -> find(group.id(), chunk, everywhere.get())
+                                            .thenAccept(bytes -> {
+                                                if (bytes.isEmpty()) {
+                                                    everywhere.set(false);
+                                                } else {
+                                                    files.save(chunk.getId(), bytes);
+                                                }
+                                            }))
                             .thenCompose(_ -> Futures.after(loop, COPY_PAUSE_NANOS));
                 })
                 .exceptionally(_ -> {
@@ -191,10 +213,13 @@ final class ChunkCopies {
                 });
     }
 
-    private void deleteUnlisted() {
+    private void sweep() {
         long nowNanos = host.clock().monotonicNanos();
         LongSet unlisted = new LongOpenHashSet(files.savedIds());
-        replicas.groups().forEach(group -> listedBy(group).forEach(chunk -> unlisted.remove(chunk.getId())));
+        List<Chunk> listed = replicas.groups().stream()
+                .flatMap(group -> listedBy(group).stream())
+                .toList();
+        listed.forEach(chunk -> unlisted.remove(chunk.getId()));
         Long2LongMap stillUnlisted = new Long2LongOpenHashMap();
         for (long id : unlisted.toLongArray()) {
             long sinceNanos = unlistedSinceNanos.getOrDefault(id, nowNanos);
@@ -205,5 +230,6 @@ final class ChunkCopies {
             }
         }
         unlistedSinceNanos = stillUnlisted;
+        room.check(listed, stillUnlisted.keySet());
     }
 }

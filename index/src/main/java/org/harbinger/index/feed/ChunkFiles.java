@@ -155,13 +155,17 @@ final class ChunkFiles {
         needsUpkeep.run();
         if (!working && !(unsaved.isEmpty() && doomed.isEmpty())) {
             working = true;
-            var _ = Futures.done().thenComposeAsync(_ -> step(), host.fileWork()).whenComplete((_, failure) -> stepped(failure));
+            var _ = Futures.done()
+                    .thenComposeAsync(_ -> step(), host.fileWork())
+                    .whenComplete((_, failure) -> stepped(failure));
         }
     }
 
     private synchronized void stepped(@Nullable Throwable failure) {
         if (failure != null && !failing) {
-            LOG.warn("The feed's files cannot be written: {}", Futures.cause(failure).toString());
+            LOG.warn(
+                    "The feed's files cannot be written: {}",
+                    Futures.cause(failure).toString());
         }
         failing = failure != null;
         if (failing) {

@@ -70,7 +70,8 @@ record Cursor(Position head, SortedMap<Long, Place> places) {
                 .setOffset(place.after - stamp)
                 .setExcusedThrough(place.excusedThrough > place.after ? place.excusedThrough : 0)));
         byte[] body = position.build().toByteArray();
-        ByteBuffer bytes = ByteBuffer.allocate(body.length + Integer.BYTES).put(body).putInt(Checksum.crc32c(body));
+        ByteBuffer bytes =
+                ByteBuffer.allocate(body.length + Integer.BYTES).put(body).putInt(Checksum.crc32c(body));
         return Base64.getUrlEncoder().withoutPadding().encodeToString(bytes.array());
     }
 

@@ -28,6 +28,9 @@ public final class Feed {
     /** A waiting reader is given news this often. Each page costs every quiet shard a log entry, so they must not come faster. */
     private static final long POLL_MILLIS = 500;
 
+    /** Past its wait, a request goes on through an empty stretch of the feed for this long. */
+    private static final long OVERTIME_MILLIS = 2_000;
+
     /** Outlasts a failover or a split. */
     private static final long PAGE_NANOS = 8_000_000_000L;
 
@@ -48,7 +51,9 @@ public final class Feed {
     public record Ask(@Nullable String kind, @Nullable String after, int limit, long waitMillis) {
         public Ask {
             Refusal.require(
-                    limit >= 1 && limit <= FeedPage.MOST_READINGS, "limit", "must be from 1 to " + FeedPage.MOST_READINGS);
+                    limit >= 1 && limit <= FeedPage.MOST_READINGS,
+                    "limit",
+                    "must be from 1 to " + FeedPage.MOST_READINGS);
             Refusal.require(
                     waitMillis >= 0 && waitMillis <= 1_000L * FeedPage.MOST_WAIT_SECONDS,
                     "wait_s",
@@ -81,7 +86,7 @@ public final class Feed {
     }
 
     /**
-     * Gives the next page, which is empty only if nothing came within the wait. Fails with a {@link Refusal}.
+     * Gives the next page, which is empty if nothing came within the wait. Fails with a {@link Refusal}.
      *
      * @param keepsWaiting asked before each further look for news
      */
@@ -99,7 +104,9 @@ public final class Feed {
             Refusal.require(
                     ask.kind == null || ask.kind.equals(kind),
                     "kind",
-                    kind.isEmpty() ? "must be left out, since the cursor is for all kinds" : "must be the cursor's, " + kind);
+                    kind.isEmpty()
+                            ? "must be left out, since the cursor is for all kinds"
+                            : "must be the cursor's, " + kind);
             long sinceMillis = Math.abs(clock.wallMillis() - cursor.head().getCaughtUpAtMs());
             return pause(Math.min(ask.waitMillis, POLL_MILLIS - sinceMillis))
                     .thenCompose(_ -> follow(cursor, ask, endNanos, keepsWaiting));
@@ -110,7 +117,7 @@ public final class Feed {
         return patiently(() -> page(cursor, ask.limit)).thenCompose(page -> {
             long leftMillis = (endNanos - clock.monotonicNanos()) / 1_000_000;
             boolean isNews = page.gap() != null || !page.readings().isEmpty();
-            if (isNews || (leftMillis <= 0 && !page.more()) || !keepsWaiting.getAsBoolean()) {
+            if (isNews || leftMillis <= (page.more() ? -OVERTIME_MILLIS : 0) || !keepsWaiting.getAsBoolean()) {
                 return CompletableFuture.completedFuture(page);
             }
             return pause(page.more() ? 0 : Math.min(leftMillis, POLL_MILLIS))
@@ -140,7 +147,8 @@ public final class Feed {
                     .thenApply(start -> new FeedPage(List.of(), start.cursor(), true, gap));
         }
         boolean knowsItsKinds = cursor.places().keySet().stream().allMatch(metadata::hasKnownGroup);
-        if (cursor.head().getEpoch() > metadata.epoch() || (cursor.head().getEpoch() == metadata.epoch() && !knowsItsKinds)) {
+        if (cursor.head().getEpoch() > metadata.epoch()
+                || (cursor.head().getEpoch() == metadata.epoch() && !knowsItsKinds)) {
             throw RetryDeadline.notYet("this server's metadata is older than the cursor");
         }
         return outline(metadata, cursor, limit).thenComposeAsync(read -> read.after(cursor), host.background());
@@ -162,7 +170,8 @@ public final class Feed {
             List<ShardRange> ranges = metadata.shardsOf(kind.name());
             for (ShardRange shard : ranges) {
                 long firstGroup = ranges.getFirst().group();
-                FeedRequest.Builder request = FeedRequest.newBuilder().setAfter(cursor.placeOf(firstGroup).after());
+                FeedRequest.Builder request = FeedRequest.newBuilder()
+                        .setAfter(cursor.placeOf(firstGroup).after());
                 outlines.add(shards.ask(shard, request).thenApply(reply -> new Outline(shard, firstGroup, reply)));
             }
         }

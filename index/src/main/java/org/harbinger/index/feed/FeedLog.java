@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FeedLog {
     /** Each shard holds half of this on the heap and in its snapshot, on average. */
-    private static final int CHUNK_BYTES = 128 << 10;
+    static final int CHUNK_BYTES = 128 << 10;
 
     /** A chunk is dropped whole, so a quiet shard must not gather one for days. */
     private static final long OPEN_MILLIS = 3_600_000;
@@ -213,7 +213,8 @@ public final class FeedLog {
         Stream<Chunk> itsNewest = other.getOpen().isEmpty()
                 ? Stream.empty()
                 : Stream.of(seal(Records.of(Records.read(other.getOpen())), other.getWallMs()));
-        list(Stream.concat(Stream.concat(chunks.stream(), other.getChunksList().stream()), itsNewest).distinct());
+        list(Stream.concat(Stream.concat(chunks.stream(), other.getChunksList().stream()), itsNewest)
+                .distinct());
         takeChunksOf(other);
     }
 

@@ -50,7 +50,8 @@ record PageRead(
 
     CompletableFuture<FeedPage> fromNow(Cursor fresh) {
         long now = highest(FeedReply::getClock);
-        return closed(withEveryKind(fresh).withEach(place -> place.movedTo(now))).thenApply(start -> empty(start, false));
+        return closed(withEveryKind(fresh).withEach(place -> place.movedTo(now)))
+                .thenApply(start -> empty(start, false));
     }
 
     CompletableFuture<FeedPage> after(Cursor given) {
@@ -88,7 +89,8 @@ record PageRead(
         }
         // Every clock had reached the cursor, so this is a lone server on an old copy of its folder.
         boolean wentBack = outlines.stream()
-                .anyMatch(outline -> outline.reply().getClock() < outline.placeIn(given).after());
+                .anyMatch(outline ->
+                        outline.reply().getClock() < outline.placeIn(given).after());
         return wentBack ? Cause.LOST : null;
     }
 
@@ -128,8 +130,11 @@ record PageRead(
                 .count();
         return Futures.each(outlines, outline -> {
                     if (outline.emptyThrough(cursor) >= until) {
-                        FeedReply nothing = outline.reply().toBuilder().setThrough(outline.emptyThrough(cursor)).build();
-                        return CompletableFuture.completedFuture(new Outline(outline.shard(), outline.firstGroup(), nothing));
+                        FeedReply nothing = outline.reply().toBuilder()
+                                .setThrough(outline.emptyThrough(cursor))
+                                .build();
+                        return CompletableFuture.completedFuture(
+                                new Outline(outline.shard(), outline.firstGroup(), nothing));
                     }
                     double share = outline.estimate(cursor, until) + (double) limit / Math.max(1, givers);
                     return ask(outline, outline.placeIn(cursor), until, (int) Math.min(limit, share) + SPARE_READINGS);
@@ -147,10 +152,13 @@ record PageRead(
         List<OfKind> merged = new ArrayList<>();
         for (Outline part : replies) {
             Records.read(part.reply().getRecords())
-                    .forEach(reading -> merged.add(new OfKind(reading, part.shard().kind())));
+                    .forEach(reading ->
+                            merged.add(new OfKind(reading, part.shard().kind())));
         }
         merged.sort(Comparator.comparingLong(one -> one.reading.stamp()));
-        long through = merged.size() > limit ? Math.min(end, merged.get(limit - 1).reading.stamp()) : end;
+        long through = merged.size() > limit
+                ? Math.min(end, merged.get(limit - 1).reading.stamp())
+                : end;
         boolean more = through < newest || cursor.head().getRecoveryStamp() != 0;
         Cursor next = cursor.withEach(place -> place.movedTo(through))
                 .with(cursor.head().toBuilder().setCaughtUpAtMs(more ? 0 : nowMillis));
@@ -169,7 +177,8 @@ record PageRead(
     /** Completes once every shard's clock has reached the cursor. */
     private CompletableFuture<Cursor> closed(Cursor cursor) {
         List<Outline> behind = outlines.stream()
-                .filter(outline -> outline.reply().getClock() < outline.placeIn(cursor).after())
+                .filter(outline ->
+                        outline.reply().getClock() < outline.placeIn(cursor).after())
                 .toList();
         return Futures.each(behind, outline -> {
                     Place place = outline.placeIn(cursor);

@@ -37,11 +37,13 @@ record ReplicaFeeds(Host host, ServerClock clock, Replicas replicas, Supplier<To
         }
         Supplier<CompletableFuture<Seen>> look =
                 () -> CompletableFuture.supplyAsync(() -> look(shard, request), group.loop());
-        Supplier<CompletableFuture<Seen>> lookAtPresent = () -> group.confirmState().thenCompose(_ -> look.get());
+        Supplier<CompletableFuture<Seen>> lookAtPresent =
+                () -> group.confirmState().thenCompose(_ -> look.get());
         if (request.getUntil() == 0) {
             return lookAtPresent.get().thenApply(ReplicaFeeds::outline);
         }
-        // Whatever a replica has applied is committed, so one whose clock is far enough needs no proof that it is current.
+        // Whatever a replica has applied is committed, so one whose clock is far enough needs no proof that it is
+        // current.
         return look.get()
                 .thenCompose(seen -> seen.view.clock() >= request.getUntil()
                         ? CompletableFuture.completedFuture(seen)
@@ -56,6 +58,7 @@ record ReplicaFeeds(Host host, ServerClock clock, Replicas replicas, Supplier<To
         }
         View view = shard.feed().viewAfter(request.getAfter());
         Limits limits = Retention.stated(topology.get().settings(), range.getSensors(), clock.wallMillis());
+        long expired = clock.givesAges() ? shard.feed().expiredThrough(limits) : view.droppedThrough();
         return new Seen(
                 view,
                 FeedReply.newBuilder()
@@ -64,7 +67,7 @@ record ReplicaFeeds(Host host, ServerClock clock, Replicas replicas, Supplier<To
                         .setClock(view.clock())
                         .setNewest(view.newest())
                         .setDroppedThrough(view.droppedThrough())
-                        .setExpiredThrough(clock.givesAges() ? shard.feed().expiredThrough(limits) : view.droppedThrough()));
+                        .setExpiredThrough(Math.max(expired, Math.min(copies.shedThrough(), view.newest()))));
     }
 
     private static FeedReply outline(Seen seen) {
@@ -87,9 +90,8 @@ record ReplicaFeeds(Host host, ServerClock clock, Replicas replicas, Supplier<To
     /** Reads chunks from the {@code next} on, until none of the rest can hold a wanted reading. They overlap after a merge of shards. */
     private CompletableFuture<FeedReply> read(FeedRequest request, Seen seen, int next, List<Stamped> found) {
         List<Chunk> chunks = seen.view.chunks();
-        long wholeThrough = next == chunks.size()
-                ? seen.view.clock()
-                : chunks.get(next).getFirst() - 1;
+        long wholeThrough =
+                next == chunks.size() ? seen.view.clock() : chunks.get(next).getFirst() - 1;
         int most = request.getMostReadings();
         if (next == chunks.size()
                 || wholeThrough >= Math.max(request.getAfter(), request.getUntil())
@@ -114,7 +116,8 @@ record ReplicaFeeds(Host host, ServerClock clock, Replicas replicas, Supplier<To
                 host.background());
     }
 
-    private static FeedReply finish(FeedRequest request, FeedReply.Builder reply, List<Stamped> found, long wholeThrough) {
+    private static FeedReply finish(
+            FeedRequest request, FeedReply.Builder reply, List<Stamped> found, long wholeThrough) {
         long through = wholeThrough;
         for (int i = 0; i < found.size(); i++) {
             if (i == request.getMostReadings() || found.get(i).stamp() > request.getUntil()) {

@@ -37,7 +37,8 @@ final class ShardFeeds {
     CompletableFuture<FeedReply> ask(ShardRange shard, FeedRequest.Builder request) {
         long nowNanos = clock.monotonicNanos();
         silentAtNanos.values().removeIf(atNanos -> nowNanos - atNanos > SHUNNED_NANOS);
-        List<String> silent = shard.members().stream().filter(silentAtNanos::containsKey).toList();
+        List<String> silent =
+                shard.members().stream().filter(silentAtNanos::containsKey).toList();
         List<String> servers = shard.members().stream()
                 .sorted(Comparator.comparing((String server) -> silent.contains(server))
                         .thenComparing(server -> !server.equals(rpc.self())))

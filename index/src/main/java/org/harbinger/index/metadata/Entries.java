@@ -88,7 +88,8 @@ public final class Entries {
                         .setName(key.name())
                         .setSecretHash(key.secretHash())
                         .setQueriesPerS(key.queriesPerSecond())
-                        .setPushGateway(key.pushGateway()).setFeed(key.feed()))
+                        .setPushGateway(key.pushGateway())
+                        .setFeed(key.feed()))
                 .build();
     }
 
@@ -98,8 +99,7 @@ public final class Entries {
         if (!settings.hasUsualFeed()) {
             changed.setFeedHours(settings.feedHours()).setFeedShardMb(settings.feedShardMb());
         }
-        return changed
-                .setShardSensors(settings.shardSensors())
+        return changed.setShardSensors(settings.shardSensors())
                 .setShardQueriesPerS(settings.shardQueriesPerSecond())
                 .setQualityPollS(settings.qualityPollSeconds())
                 .setAnonymousQueriesPerS(settings.anonymousQueriesPerSecond())
@@ -151,6 +151,11 @@ public final class Entries {
     }
 
     static ApiKey key(KeyEntry entry) {
-        return new ApiKey(entry.getName(), entry.getSecretHash(), entry.getQueriesPerS(), entry.getPushGateway(), entry.getFeed());
+        return new ApiKey(
+                entry.getName(),
+                entry.getSecretHash(),
+                entry.getQueriesPerS(),
+                entry.getPushGateway(),
+                entry.getFeed());
     }
 }

@@ -81,8 +81,9 @@ public final class Split {
     }
 
     public static Command.Builder activate(Applied dropped) {
-        Activate.Builder activate =
-                Activate.newBuilder().setParentChange(dropped.getInfo().getChange()).setFeedStamp(dropped.getFeedStamp());
+        Activate.Builder activate = Activate.newBuilder()
+                .setParentChange(dropped.getInfo().getChange())
+                .setFeedStamp(dropped.getFeedStamp());
         return Command.newBuilder()
                 .setActivate(dropped.hasSteps() ? activate.setParentSteps(dropped.getSteps()) : activate);
     }

@@ -182,6 +182,7 @@ final class Absorption {
     }
 
     private void complete(StateHeader donor) {
+        state.feed.absorb(donor.getFeed());
         Contents before = state.contents;
         donor.getMoversList().reversed().stream()
                 .filter(mover -> mover.getStep() != Step.STEP_FROZEN || isFrozen(mover.getId()))

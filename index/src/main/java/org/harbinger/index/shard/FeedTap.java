@@ -1,5 +1,6 @@
 package org.harbinger.index.shard;
 
+import org.harbinger.index.feed.wire.FeedState;
 import java.util.Objects;
 import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.FeedReading.Source;
@@ -66,6 +67,14 @@ final class FeedTap {
         FeedLog feed = log();
         if (feed != null) {
             feed.follow(stamp);
+        }
+    }
+
+    /** See {@link FeedLog#absorb}. */
+    void absorb(FeedState donors) {
+        FeedLog feed = log();
+        if (feed != null) {
+            feed.absorb(donors);
         }
     }
 
@@ -160,7 +169,8 @@ final class FeedTap {
     /** A waiting push that has been replaced will never be numbered. What replaced it has yet to have its line. */
     private void settleWaiting() {
         if (!Double.isNaN(waitingValue) && !stillWaits()) {
-            write(new Said(0, waitingMillis, Precision.asWritten(waitingValue), Source.PUSH, statedStatus, false, false));
+            write(new Said(
+                    0, waitingMillis, Precision.asWritten(waitingValue), Source.PUSH, statedStatus, false, false));
             waitingValue = Double.NaN;
         }
     }

@@ -1,9 +1,9 @@
 package org.harbinger.index.shard;
 
-import org.harbinger.index.feed.FeedLog;
 import org.harbinger.api.Names;
 import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.core.table.SensorTable;
+import org.harbinger.index.feed.FeedLog;
 
 /** The heap that a shard's state takes, or will once its sensors are read and asked about. Each figure is rounded up. */
 final class Footprint {

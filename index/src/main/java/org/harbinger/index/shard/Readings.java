@@ -3,9 +3,9 @@ package org.harbinger.index.shard;
 import static java.util.Objects.requireNonNull;
 import static org.harbinger.index.shard.Observation.SLOWEST_RADIO_MILLIS;
 
-import org.harbinger.api.FeedReading;
 import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Family;
+import org.harbinger.api.FeedReading;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Precision;
 import org.harbinger.core.plan.Planner;

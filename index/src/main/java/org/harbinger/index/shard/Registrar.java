@@ -1,7 +1,7 @@
 package org.harbinger.index.shard;
 
-import org.harbinger.api.ClusterVersion;
 import java.util.List;
+import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.forecast.Forecaster;
@@ -367,7 +367,9 @@ final class Registrar {
         if (state.saferRules()) {
             carried.setSteppedAtMs(state.time.getSteps().getAtMs());
         }
-        return RowResult.newBuilder().setCarried(carried.setFeedStamp(state.feed.clock())).build();
+        return RowResult.newBuilder()
+                .setCarried(carried.setFeedStamp(state.feed.clock()))
+                .build();
     }
 
     private RowResult depart(Leaver leaver) {

@@ -1,6 +1,5 @@
 package org.harbinger.index.shard;
 
-import org.harbinger.index.feed.Feed;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -12,6 +11,7 @@ import org.harbinger.cluster.Group;
 import org.harbinger.cluster.Replicas;
 import org.harbinger.cluster.Rpc;
 import org.harbinger.cluster.Versions;
+import org.harbinger.index.feed.Feed;
 import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.shard.wire.Close;
 import org.harbinger.index.shard.wire.Command;

@@ -1,7 +1,5 @@
 package org.harbinger.index.shard;
 
-import org.harbinger.index.feed.wire.FeedState;
-import org.harbinger.index.feed.FeedLog;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
@@ -21,6 +19,8 @@ import org.harbinger.api.ClusterVersion;
 import org.harbinger.core.geo.Cells;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.calls.Futures;
+import org.harbinger.index.feed.FeedLog;
+import org.harbinger.index.feed.wire.FeedState;
 import org.harbinger.index.shard.old.OldRules;
 import org.harbinger.index.shard.wire.Leaver;
 import org.harbinger.index.shard.wire.Open;
@@ -72,7 +72,10 @@ public record ShardImage(StateHeader header, List<StoredSensor> rows, Collection
 
     /** The whole shard, with its part of the feed. */
     public static Supplier<ShardImage> capture(ShardState state) {
-        Supplier<ShardImage> sensors = capture(state, state.info(), state.contents.oldestChange());
+        return withFeed(state, capture(state, state.info(), state.contents.oldestChange()));
+    }
+
+    private static Supplier<ShardImage> withFeed(ShardState state, Supplier<ShardImage> sensors) {
         FeedLog log = state.feed.log();
         if (log == null) {
             return sensors;
@@ -134,7 +137,9 @@ public record ShardImage(StateHeader header, List<StoredSensor> rows, Collection
                 .setWritableToCell(atCell)
                 .addAllSuccessors(atCell == parent.contents.fromCell() ? parent.contents.successors() : List.of())
                 .build();
-        Supplier<ShardImage> captured = capture(parent, range, parent.contents.oldestChange());
+        Supplier<ShardImage> sensors = capture(parent, range, parent.contents.oldestChange());
+        // A split's parent keeps its feed. A merge's donor is deleted, so it hands that over too.
+        Supplier<ShardImage> captured = atCell == parent.contents.fromCell() ? withFeed(parent, sensors) : sensors;
         long change = parent.table.change() + CHANGES_LEFT_TO_PARENT;
         return () -> {
             ShardImage image = captured.get();

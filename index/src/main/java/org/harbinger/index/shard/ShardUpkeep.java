@@ -1,13 +1,13 @@
 package org.harbinger.index.shard;
 
-import org.harbinger.index.feed.wire.FeedStep;
-import org.harbinger.index.feed.FeedLog;
 import java.util.List;
 import java.util.stream.Stream;
 import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Kind;
 import org.harbinger.cluster.Group;
 import org.harbinger.core.search.SilenceOdds;
+import org.harbinger.index.feed.FeedLog;
+import org.harbinger.index.feed.wire.FeedStep;
 import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.shard.wire.Command;
 import org.harbinger.index.shard.wire.KindSpec;

@@ -2,12 +2,12 @@ package org.harbinger.index.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.Gatherers;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.harbinger.api.FeedGap;
 import org.harbinger.api.FeedPage;
@@ -42,7 +42,11 @@ final class FeedCity {
                 .flatMap(sensor ->
                         IntStream.range(0, each).mapToObj(n -> PushedReading.of(sensor.id(), n % 20, firstMillis + n)))
                 .toList();
-        readings.stream().gather(Gatherers.windowFixed(10_000)).forEach(batch -> assertThat(cluster.await(cluster.registry().push(batch, "")).refused()).isEmpty());
+        readings.stream()
+                .gather(Gatherers.windowFixed(10_000))
+                .forEach(batch -> assertThat(cluster.await(cluster.registry().push(batch, ""))
+                                .refused())
+                        .isEmpty());
         readings.forEach(reading -> pushed.add(reading.id() + "@" + reading.takenAtMillis()));
     }
 
@@ -75,7 +79,9 @@ final class FeedCity {
             for (FeedReading reading : page.readings()) {
                 readings.add(reading);
                 reading.seq().ifPresent(seq -> {
-                    assertThat(seq).as("%s in %s", reading, cluster.sim).isGreaterThan(seqs.getOrDefault(reading.id(), 0L));
+                    assertThat(seq)
+                            .as("%s in %s", reading, cluster.sim)
+                            .isGreaterThan(seqs.getOrDefault(reading.id(), 0L));
                     seqs.put(reading.id(), seq);
                 });
             }
@@ -99,7 +105,11 @@ final class FeedCity {
 
         /** Of the pushes. The planner reads a few sensors too. */
         List<String> names() {
-            return readings.stream().filter(reading -> reading.source() == FeedReading.Source.PUSH).map(FeedCity::nameOf).sorted().toList();
+            return readings.stream()
+                    .filter(reading -> reading.source() == FeedReading.Source.PUSH)
+                    .map(FeedCity::nameOf)
+                    .sorted()
+                    .toList();
         }
 
         List<FeedGap.Cause> causes() {

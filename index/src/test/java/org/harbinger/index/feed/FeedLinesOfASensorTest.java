@@ -25,7 +25,8 @@ class FeedLinesOfASensorTest {
         Answer answer = cluster.demand(dock);
 
         assertThat(lines()).containsExactly("1 7 read ok");
-        assertThat(reader.readings.getFirst().takenAtMillis()).isEqualTo(answer.rows().takenAtMillis(0));
+        assertThat(reader.readings.getFirst().takenAtMillis())
+                .isEqualTo(answer.rows().takenAtMillis(0));
     }
 
     @Test
@@ -46,7 +47,8 @@ class FeedLinesOfASensorTest {
         push(value(5, at - 5));
 
         assertThat(lines())
-                .containsExactly("1 3 push ok", "- - push out-of-service", "2 4 push ok", "- - push in-doubt", "3 5 push ok");
+                .containsExactly(
+                        "1 3 push ok", "- - push out-of-service", "2 4 push ok", "- - push in-doubt", "3 5 push ok");
         assertThat(reader.readings)
                 .extracting(reading -> at - reading.takenAtMillis())
                 .containsExactly(40L, 30L, 20L, 10L, 5L);
@@ -141,7 +143,9 @@ class FeedLinesOfASensorTest {
     }
 
     private List<String> lines() {
-        return reader.catchUp().readings.stream().map(FeedLinesOfASensorTest::describe).toList();
+        return reader.catchUp().readings.stream()
+                .map(FeedLinesOfASensorTest::describe)
+                .toList();
     }
 
     private static String describe(FeedReading reading) {

@@ -34,7 +34,8 @@ class FeedTest {
         whole.assertHasAll();
         assertThat(whole.pages).isLessThan(6);
         assertThat(city.reader(null).catchUp(333).readings).isEqualTo(whole.readings);
-        assertThat(city.cluster.await(city.ask("s1", null, 1, 0)).readings()).containsExactly(whole.readings.getFirst());
+        assertThat(city.cluster.await(city.ask("s1", null, 1, 0)).readings())
+                .containsExactly(whole.readings.getFirst());
         assertThat(city.cluster.transmissions).hasSize(contacts);
     }
 
@@ -72,6 +73,28 @@ class FeedTest {
     }
 
     @Test
+    void aCursorOutlastsMergesAndTheirReadingsOutlastTheDonors() {
+        TestCluster cluster = TestCluster.withThreeCopies(18, 7);
+        FeedCity city = new FeedCity(cluster, 150);
+        FeedCity.Reader behind = city.reader(null).catchUp();
+        FeedCity.Reader keepingUp = city.reader(null).catchUp();
+        cluster.await(cluster.admin().changeSettings(old -> old.withShardSensors(1_000)));
+        assertThat(cluster.node().topology().shardsOf(TestCluster.KIND)).hasSizeGreaterThan(2);
+
+        while (cluster.node().topology().shardsOf(TestCluster.KIND).size() > 1) {
+            city.push(200);
+            cluster.await(cluster.admin().beginMerge(cluster.node().topology().shardsOf(TestCluster.KIND).getLast().group()));
+            keepingUp.catchUp();
+            cluster.settle();
+        }
+        city.push(1);
+        cluster.runSeconds(4_000); // By now the donors' servers have deleted their files.
+
+        keepingUp.catchUp().assertHasAll();
+        behind.catchUp(700).assertHasAll();
+    }
+
+    @Test
     void readingsOutlastEveryServerThatSavedThem() {
         TestCluster cluster = TestCluster.withThreeCopies(4, 3);
         FeedCity city = new FeedCity(cluster, 60);
@@ -83,7 +106,9 @@ class FeedTest {
             cluster.await(cluster.node("s5").admin().drain(old, true));
         }
         cluster.sim.runUntil(
-                () -> cluster.running().stream().limit(3).allMatch(old -> cluster.node(old).groups().isEmpty()),
+                () -> cluster.running().stream()
+                        .limit(3)
+                        .allMatch(old -> cluster.node(old).groups().isEmpty()),
                 Duration.ofMinutes(3));
         cluster.runSeconds(5);
         List.of("s0", "s1", "s2").forEach(old -> cluster.machine(old).crash());
@@ -157,6 +182,27 @@ class FeedTest {
     }
 
     @Test
+    void theFeedGivesUpItsOldestReadingsRatherThanFillADisk() {
+        TestCluster cluster = new TestCluster(17, 3);
+        FeedCity city = new FeedCity(cluster, 30);
+        FeedCity.Reader behind = city.reader(null).catchUp();
+        for (int round = 0; round < 10; round++) {
+            city.push(500);
+        }
+        cluster.runSeconds(20);
+        long sizeBytes = cluster.machine("s0").disk().usedBytes() - 500_000;
+
+        cluster.running().forEach(server -> cluster.machine(server).disk().setSizeBytes(sizeBytes));
+        cluster.runSeconds(100);
+
+        assertThat(cluster.machine("s0").disk().usedBytes()).isLessThan(sizeBytes);
+        assertThat(behind.catchUp().causes()).containsExactly(Cause.EXPIRED);
+        FeedCity.Reader fresh = city.reader(null).catchUp();
+        assertThat(fresh.gaps).isEmpty();
+        assertThat(fresh.readings).hasSizeBetween(50_000, 120_000);
+    }
+
+    @Test
     void readingsExpireWithTimeButAnIdleCursorDoesNot() {
         TestCluster cluster = new TestCluster(9, 1);
         FeedCity city = new FeedCity(cluster, 2);
@@ -221,7 +267,8 @@ class FeedTest {
         FeedCity second = new FeedCity(new TestCluster(13, 1), 5);
         second.push(1);
 
-        FeedCity.Reader reader = second.reader(first.reader(null).catchUp().cursor).catchUp();
+        FeedCity.Reader reader =
+                second.reader(first.reader(null).catchUp().cursor).catchUp();
 
         assertThat(reader.causes()).containsExactly(Cause.OTHER_CLUSTER);
         assertThat(reader.readings).hasSize(5);
@@ -254,10 +301,13 @@ class FeedTest {
         String cursor = city.reader(null).catchUp().cursor;
 
         for (String bad : List.of(cursor.substring(1), cursor.substring(0, cursor.length() - 2), "x", "é", "AAAAAA")) {
-            assertThat(city.cluster.refusal(city.ask("s0", bad, 1, 0)).parameter()).isEqualTo("after");
+            assertThat(city.cluster.refusal(city.ask("s0", bad, 1, 0)).parameter())
+                    .isEqualTo("after");
         }
         Feed.Ask ofKind = new Feed.Ask(TestCluster.KIND, cursor, 1, 0);
-        assertThat(city.cluster.refusal(city.cluster.node().feed().read(ofKind, () -> true)).parameter())
+        assertThat(city.cluster
+                        .refusal(city.cluster.node().feed().read(ofKind, () -> true))
+                        .parameter())
                 .isEqualTo("kind");
     }
 

@@ -2,6 +2,7 @@ package org.harbinger.index.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.harbinger.index.metadata.ShardRange;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +20,7 @@ import org.harbinger.index.directory.Registry;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** A reader follows the feed while sensors push, are read and move, shards split, and one server at a time fails. */
+/** A reader follows the feed while sensors push, are read and move, shards split and merge, and one server at a time fails. */
 class FeedUnderFaultsTest {
     private static final int ROUNDS = 240;
     private static final int ROUNDS_A_FAULT = 60;
@@ -71,11 +72,16 @@ class FeedUnderFaultsTest {
         assertThat(follower.gaps).isEmpty();
         assertThat(follower.readings.subList(0, later.readings.size())).isEqualTo(later.readings);
         List<String> pushes = follower.readings.stream()
-                .filter(reading -> reading.source() == FeedReading.Source.PUSH && reading.value().isPresent())
-                .map(reading -> FeedCity.nameOf(reading) + "=" + (int) reading.value().getAsDouble())
+                .filter(reading -> reading.source() == FeedReading.Source.PUSH
+                        && reading.value().isPresent())
+                .map(reading ->
+                        FeedCity.nameOf(reading) + "=" + (int) reading.value().getAsDouble())
                 .toList();
         Set<String> distinct = Set.copyOf(pushes);
-        assertThat(saved).hasSizeGreaterThan(20_000).filteredOn(push -> !distinct.contains(push)).isEmpty();
+        assertThat(saved)
+                .hasSizeGreaterThan(20_000)
+                .filteredOn(push -> !distinct.contains(push))
+                .isEmpty();
         assertThat(pushes).hasSameSizeAs(distinct);
         assertThat(follower.readings).anyMatch(reading -> reading.source() == FeedReading.Source.READ);
     }
@@ -123,6 +129,10 @@ class FeedUnderFaultsTest {
             });
         }
         var _ = cluster.startSearch(anyServer(), TestCluster.verifying(city.sensors.get(random.nextInt(80))));
+        if (round % 30 == 20) {
+            List<ShardRange> shards = cluster.node().topology().shardsOf(TestCluster.KIND);
+            var _ = cluster.admin().beginMerge(shards.get(random.nextInt(shards.size())).group());
+        }
         Sensor moved = TestCluster.sensor("d" + random.nextInt(80), random);
         var _ = registry.putAll(List.of(moved, TestCluster.sensor("new" + round, random)));
     }

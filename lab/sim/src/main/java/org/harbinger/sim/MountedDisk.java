@@ -54,6 +54,11 @@ final class MountedDisk implements Disk {
     }
 
     @Override
+    public long freeBytes() {
+        return disk.freeBytes();
+    }
+
+    @Override
     public void delete(String name) throws IOException {
         checkAlive();
         disk.changeNames(names -> names.remove(name));

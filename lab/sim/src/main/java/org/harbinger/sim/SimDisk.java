@@ -35,6 +35,7 @@ public final class SimDisk {
     private long nameChanges;
     private long maxSyncNanos = USUAL_SYNC.toNanos();
     private Predicate<String> full = _ -> false;
+    private long sizeBytes = Long.MAX_VALUE;
     private long syncs;
     private boolean failingSyncs;
     private boolean hung;
@@ -111,6 +112,15 @@ public final class SimDisk {
 
     public long usedBytes() {
         return files.values().stream().mapToLong(SimFile::size).sum();
+    }
+
+    /** The size that it reports. Only {@link #setFull} makes it refuse writes. */
+    public void setSizeBytes(long bytes) {
+        sizeBytes = bytes;
+    }
+
+    long freeBytes() {
+        return Math.max(0, sizeBytes - usedBytes());
     }
 
     /** Loses unsynced writes. No process may be running. */

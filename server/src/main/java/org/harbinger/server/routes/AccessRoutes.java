@@ -3,13 +3,13 @@ package org.harbinger.server.routes;
 import static org.harbinger.server.http.Route.Access.ANYONE;
 import static org.harbinger.server.http.Route.Access.OPERATOR;
 
-import org.harbinger.api.ClusterVersion;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Refusal;
 import org.harbinger.index.IndexNode;
 import org.harbinger.index.admin.Admin;
@@ -133,7 +133,9 @@ public final class AccessRoutes {
                     "of an existing key can change only together with its secret; ask for a new secret");
             boolean readsFeed = feed != null ? feed : old.map(ApiKey::feed).orElse(false);
             Refusal.require(
-                    !readsFeed || old.filter(was -> was.secretHash().equals(hash) && !was.feed()).isEmpty(),
+                    !readsFeed
+                            || old.filter(was -> was.secretHash().equals(hash) && !was.feed())
+                                    .isEmpty(),
                     "feed",
                     "can be given to an existing key only together with a new secret; ask for one");
             double quota = gateway.isEmpty() && !readsFeed
@@ -170,7 +172,7 @@ public final class AccessRoutes {
                 key.name(),
                 key.queriesPerSecond(),
                 key.mayPush() ? key.pushGateway() : null,
- key.feed() ? Boolean.TRUE : null,
+                key.feed() ? Boolean.TRUE : null,
                 withHash ? key.secretHash() : null,
                 secret,
                 metadata.isUnconfirmed(key.secretHash()) ? Boolean.TRUE : null);

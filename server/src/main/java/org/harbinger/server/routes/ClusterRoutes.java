@@ -3,7 +3,6 @@ package org.harbinger.server.routes;
 import static org.harbinger.server.http.Route.Access.ANYONE;
 import static org.harbinger.server.http.Route.Access.OPERATOR;
 
-import org.harbinger.api.ClusterVersion;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -12,6 +11,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.UnaryOperator;
+import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Refusal;
 import org.harbinger.index.IndexNode;
 import org.harbinger.index.admin.Admin;
@@ -132,8 +132,8 @@ public final class ClusterRoutes {
                 fields.number("app_reads_per_hour", old.appReadsPerHour()),
                 fields.integer("replicas", old.replicas()),
                 fields.integer("metadata_replicas", old.metadataReplicas()),
- fields.integer("feed_hours", old.feedHours()),
- fields.integer("feed_shard_mb", old.feedShardMb()));
+                fields.integer("feed_hours", old.feedHours()),
+                fields.integer("feed_shard_mb", old.feedShardMb()));
         Objects.requireNonNull(change.apply(Settings.DEFAULT));
         return change;
     }

@@ -2,7 +2,6 @@ package org.harbinger.server.routes;
 
 import static org.harbinger.server.http.Route.Access.OPERATOR;
 
-import org.harbinger.api.ClusterVersion;
 import com.google.protobuf.ByteString;
 import java.time.Instant;
 import java.util.HashMap;
@@ -13,6 +12,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.harbinger.api.Area;
 import org.harbinger.api.ClusterGeneration;
+import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Liabilities;
@@ -107,7 +107,8 @@ public final class RestoreRoutes {
                 fields.text("name"),
                 fields.text("secret_hash"),
                 fields.number("queries_per_s"),
-                fields.text("push", ""), fields.flag("feed", false));
+                fields.text("push", ""),
+                fields.flag("feed", false));
     }
 
     private Map<String, Integer> key(Request request) {

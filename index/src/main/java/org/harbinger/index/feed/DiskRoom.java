@@ -1,0 +1,76 @@
+package org.harbinger.index.feed;
+
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Comparator;
+import java.util.List;
+import org.harbinger.index.feed.wire.Chunk;
+import org.harbinger.runtime.Disk;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps the feed from filling a server's disk, which would stop its writes. It gives up this server's oldest chunks first. */
+final class DiskRoom {
+    private static final Logger LOG = LoggerFactory.getLogger(DiskRoom.class);
+
+    /** So the feed leaves a fifth of the room that it could have. */
+    private static final int BYTES_PER_FREE_BYTE = 4;
+
+    private final Disk disk;
+    private final ChunkFiles files;
+    private volatile long shedThrough;
+
+    DiskRoom(Disk disk, ChunkFiles files) {
+        this.disk = disk;
+        this.files = files;
+    }
+
+    /** This server keeps no chunk that ends with this stamp or before. Any thread. */
+    long shedThrough() {
+        return shedThrough;
+    }
+
+    /** It touches the disk. {@code listed} has the chunks of this server's replicas, and {@code unlisted} its other files. */
+    void check(List<Chunk> listed, LongSet unlisted) {
+        List<Chunk> held =
+                listed.stream().filter(chunk -> files.has(chunk.getId())).toList();
+        long heldBytes =
+                held.stream().mapToLong(Chunk::getSizeBytes).sum() + (long) unlisted.size() * FeedLog.CHUNK_BYTES;
+        long freeBytes = freeBytes();
+        if (heldBytes < freeBytes) {
+            shedThrough = 0;
+            return;
+        }
+        long excessBytes = heldBytes - (heldBytes + freeBytes) / (BYTES_PER_FREE_BYTE + 1) * BYTES_PER_FREE_BYTE;
+        for (long id : unlisted.toLongArray()) {
+            if (excessBytes > 0) {
+                files.delete(id);
+                excessBytes -= FeedLog.CHUNK_BYTES;
+            }
+        }
+        if (excessBytes <= 0) {
+            return;
+        }
+        if (shedThrough == 0) {
+            LOG.warn(
+                    "This server's disk is too small for the feed's settings, so it keeps less of the feed than they say");
+        }
+        for (Chunk oldest :
+                held.stream().sorted(Comparator.comparingLong(Chunk::getLast)).toList()) {
+            if (excessBytes > 0) {
+                shedThrough = Math.max(shedThrough, oldest.getLast());
+                files.delete(oldest.getId());
+                excessBytes -= oldest.getSizeBytes();
+            }
+        }
+    }
+
+    private long freeBytes() {
+        try {
+            return disk.freeBytes();
+        } catch (IOException unknown) {
+            throw new UncheckedIOException(unknown);
+        }
+    }
+}
