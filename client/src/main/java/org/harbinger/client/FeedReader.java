@@ -45,7 +45,7 @@ public final class FeedReader {
      */
     public CompletableFuture<FeedPage> next(@Nullable String after, Duration wait) {
         Refusal.require(
-                !wait.isNegative() && wait.getSeconds() <= FeedPage.MOST_WAIT_SECONDS,
+                !wait.isNegative() && wait.toSeconds() <= FeedPage.MOST_WAIT_SECONDS,
                 "wait",
                 "must be from 0 to " + FeedPage.MOST_WAIT_SECONDS + " s");
         String rest = parameters + (after == null ? "" : "&after=" + Url.encode(after));
