@@ -13,13 +13,13 @@ def check(history: History, verdict: Verdict) -> None:
     last_seqs: dict[str, int] = {}
     for page in history.of("feed"):
         explained = page["status"] != 410 or any(disaster["t0"] < page["t1"] for disaster in disasters)
-        verdict.expect("P171", "only a recovery or a restore causes a gap", explained, page)
+        verdict.expect("P181", "only a recovery or a restore causes a gap", explained, page)
         if history.is_calm(page["t0"] - 2000, page["t1"]) and page["status"] != 401:
-            verdict.expect("P171", "the feed is served outside faults", page["status"] in (200, 410), page)
+            verdict.expect("P181", "the feed is served outside faults", page["status"] in (200, 410), page)
         for id, seq, _, _ in page["lines"]:
             if seq is not None:
                 rises = seq > last_seqs.get(id, 0)
-                verdict.expect("P170", "a sensor's numbers rise in the feed", rises, id, seq, page["t0"])
+                verdict.expect("P180", "a sensor's numbers rise in the feed", rises, id, seq, page["t0"])
                 last_seqs[id] = seq
 
 
@@ -32,4 +32,4 @@ def check_shown(history: History, verdict: Verdict, shown: Shown) -> None:
         # It goes by when each was taken, since a restore shows a reading from before its gap under a new number.
         if unix_ms(taken_at) > last_gap and shown.first_reply[id, seq][0] < caught_up:
             details = id, seq, value, taken_at, fed.get((id, seq))
-            verdict.expect("P170", "the feed has every reading that was shown", details[-1] == details[2:4], *details)
+            verdict.expect("P180", "the feed has every reading that was shown", details[-1] == details[2:4], *details)

@@ -22,6 +22,7 @@ import org.harbinger.server.ogc.OgcRoutes;
 import org.harbinger.server.routes.AccessRoutes;
 import org.harbinger.server.routes.CatalogRoutes;
 import org.harbinger.server.routes.ClusterRoutes;
+import org.harbinger.server.routes.FeedRoute;
 import org.harbinger.server.routes.OverviewRoute;
 import org.harbinger.server.routes.QualityRoute;
 import org.harbinger.server.routes.ReadingsRoute;

@@ -1,6 +1,5 @@
 package org.harbinger.index.shard;
 
-import org.harbinger.index.feed.wire.FeedState;
 import java.util.Objects;
 import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.FeedReading.Source;
@@ -10,6 +9,7 @@ import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.feed.FeedLog;
 import org.harbinger.index.feed.Said;
+import org.harbinger.index.feed.wire.FeedState;
 import org.harbinger.index.shard.ReadingOrder.Order;
 import org.jspecify.annotations.Nullable;
 

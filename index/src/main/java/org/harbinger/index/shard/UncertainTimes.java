@@ -37,6 +37,10 @@ final class UncertainTimes {
             return false;
         }
         state.uplinks.setUntilMillis(slot, Math.max(untilMillis, lastUntilMillis));
+        if (!unusable && !known.disputed()) {
+            state.feed.admitted(
+                    Pushes.observationIn(push, Source.PUSHED, value, nowMillis), ReadingOrder.Order.DISPUTED);
+        }
         ReadingOrder.dispute(state, slot, known);
         return true;
     }

@@ -83,7 +83,12 @@ class FeedTest {
 
         while (cluster.node().topology().shardsOf(TestCluster.KIND).size() > 1) {
             city.push(200);
-            cluster.await(cluster.admin().beginMerge(cluster.node().topology().shardsOf(TestCluster.KIND).getLast().group()));
+            cluster.await(cluster.admin()
+                    .beginMerge(cluster.node()
+                            .topology()
+                            .shardsOf(TestCluster.KIND)
+                            .getLast()
+                            .group()));
             keepingUp.catchUp();
             cluster.settle();
         }

@@ -2,7 +2,6 @@ package org.harbinger.index.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.harbinger.index.metadata.ShardRange;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +16,7 @@ import org.harbinger.api.PushedReading;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.directory.Registry;
+import org.harbinger.index.metadata.ShardRange;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -131,7 +131,8 @@ class FeedUnderFaultsTest {
         var _ = cluster.startSearch(anyServer(), TestCluster.verifying(city.sensors.get(random.nextInt(80))));
         if (round % 30 == 20) {
             List<ShardRange> shards = cluster.node().topology().shardsOf(TestCluster.KIND);
-            var _ = cluster.admin().beginMerge(shards.get(random.nextInt(shards.size())).group());
+            var _ = cluster.admin()
+                    .beginMerge(shards.get(random.nextInt(shards.size())).group());
         }
         Sensor moved = TestCluster.sensor("d" + random.nextInt(80), random);
         var _ = registry.putAll(List.of(moved, TestCluster.sensor("new" + round, random)));
