@@ -15,7 +15,7 @@ import org.harbinger.api.Rows;
  *
  * <p>Such a match gives its place to a farther one that is verified, or a slow radio would fill the answer with unchecked rows. But one
  * lost packet must not hide a nearer sensor that almost surely matches, such as the nearest gauge in flood. So if that is the only
- * late one, it keeps its place, and is labelled unchecked.
+ * late one, it keeps its place, and is labelled unchecked. A sensor that was never asked, since it sleeps or has no budget, is not late.
  *
  * <p>This is applied once, to the first rows of the whole area. Shards and merges know only the {@link TopOrder}. See journal/one-order-for-top.md.
  */
@@ -44,7 +44,7 @@ public final class LateMatches {
             return contenders;
         }
         IntPredicate isLate =
-                row -> contenders.label(row) == Label.UNCHECKED && contenders.reason(row) != Reason.BUDGET;
+                row -> contenders.label(row) == Label.UNCHECKED && contenders.reason(row) != Reason.BUDGET && contenders.reason(row) != Reason.ASLEEP;
         int[] late = IntStream.range(0, limit).filter(isLate).toArray();
         boolean keepsItsPlace =
                 keepingItsPlace(query, IntStream.range(0, limit), isLate, contenders::probability) != NONE;
