@@ -42,6 +42,23 @@ A new gateway is taken to lose a quarter, so that it must earn its certainty.
 - A read makes up for one lost heartbeat. Otherwise 3% of the fleet would need a read every few minutes for an hour.
 - Neither pushes nor reads of such a sensor train the forecasts. Changes taken for samples [invert them](samples-or-changes.md), and its reads show only what was lost.
 
+## Why the last value wins without reads
+
+With no reads, we should err no more than a store of last values, and we do not. These runs have 1,750 bays and 250 docks, for one day on one seed. A few bays make most of the errors, so the bays' differences are small beside chance.
+
+| Missed / false | Bays | Docks |
+|---|--:|--:|
+| The last value | 1.65% / 1.06% | 0.12% / 0.12% |
+| Harbinger | 1.73% / 1.04% | 0.19% / 0.12% |
+| Harbinger, if the radio garbled nothing (the last value then has 1.63% / 1.06% and 0.11% / 0.11%) | 1.70% / 1.04% | 0.12% / 0.12% |
+| Harbinger, with the forecast held still for one period once a heartbeat is overdue | 1.61% / 1.00% | 0.19% / 0.12% |
+
+- **Docks.** One message in a thousand is garbled. The store ignores it, and is usually right. We take the sensor's probability away, and the score counts that as a miss. That is [the rule for unusable readings](unusable-readings.md), and it stays.
+- **Bays.** Once a heartbeat is overdue, the plain forecast takes over, and often says that the bay has changed. But a lost heartbeat explains the silence with one loss, and any change since would take a second. Forecasts of 0.65 came true 0.91 of the time.
+
+Holding the forecast still meets the target for bays, and lowers their calibration error from 0.074 to 0.054. It was not kept. An overdue heartbeat is also the only sign of a dead device or of a part of the network that is down.
+The lab does not score dead devices, so it shows that option's gain and hides its harm. **So the target has no cure that keeps both rules.**
+
 ## Wrong guesses that tests found
 
 - An early push with the same value was counted as a heartbeat that came. It is just what follows a lost change, so with daily heartbeats losses *lowered* the measured loss, and sure labels were wrong 3.5 times as often as stated.

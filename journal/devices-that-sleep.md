@@ -18,7 +18,14 @@ Among air monitors the booked misses were 15 times the poller's, and every multi
 One that seldom wakes did the same through the limit on unchecked answers. `SleepingSensorsTest` has both.
 
 That left the least-asked places too often wrong. An ordinary sensor there is read when a search comes, and a sleeper cannot be. So a listed sleeper is now kept current for 24 ages, where others are for two.
-Docks became unchecked less often, 2.4% against 2.8%, but [the gates still fail](../docs/results/contacts.md#devices-that-sleep). Rivers did not improve at all, so their cause is another, and is not known.
+Docks became unchecked less often, 2.4% against 2.8%, but the gates still failed, and rivers did not improve at all.
+
+**The cause was in the search, and not in the planner.** Rivers missed 0.29% of matches with sleepers and 0.15% without, while the planner estimated 0.16% in both. We suspected gaps in the traces, and evidence that had expired.
+Listing every error showed that half came from the one query in a thousand that asks `top` for verified matches. There a match whose reply is late gives way to a farther one that is verified, and a sleeper counted as late.
+So the nearest sleepers were never listed. The lab counts those queries among the least-asked places, which is why that slice failed for three kinds.
+
+A sleeper now keeps its place, unchecked, as a sensor with no budget does, and no stand-in is read. Rivers miss 0.15%, and `quality` and `slices` [pass for every kind](../docs/results/contacts.md#devices-that-sleep).
+The price is that such an answer has fewer verified rows: 61% of its rivers are unverified, where 14% were. Whether keeping sleepers current for 24 ages is still needed was not tried.
 
 ## The daily limit
 

@@ -84,9 +84,8 @@ def row(r, id, query="kind=bike-dock&gte=5"):
 
 
 def check(r):
-    publish = bridge(
-        r, "river-gauge", ["weir", "marker"], "--format", "json", "--topic", "rivers/{id}", "--value-path", "/level"
-    )
+    options = ["--format", "json", "--topic", "rivers/{id}", "--value-path", "/level", "--date-by-arrival"]
+    publish = bridge(r, "river-gauge", ["weir", "marker"], *options)
     offset = "+01:00" if CONTROL else "+0100"
     publish("rivers/weir", {"time": iso(time.time(), offset, 1), "level": 2.4})
     publish("rivers/weir", {"time": iso(time.time() - 3 * 3600, offset, 1), "level": 0.3})

@@ -43,8 +43,9 @@ public final class LateMatches {
         if (contenders.size() <= limit) {
             return contenders;
         }
-        IntPredicate isLate =
-                row -> contenders.label(row) == Label.UNCHECKED && contenders.reason(row) != Reason.BUDGET && contenders.reason(row) != Reason.ASLEEP;
+        IntPredicate isLate = row -> contenders.label(row) == Label.UNCHECKED
+                && contenders.reason(row) != Reason.BUDGET
+                && contenders.reason(row) != Reason.ASLEEP;
         int[] late = IntStream.range(0, limit).filter(isLate).toArray();
         boolean keepsItsPlace =
                 keepingItsPlace(query, IntStream.range(0, limit), isLate, contenders::probability) != NONE;

@@ -1,18 +1,18 @@
 package org.harbinger.index.devices;
 
-import org.harbinger.api.Query;
-import org.harbinger.api.Mode;
-import org.harbinger.api.Range;
-import org.harbinger.api.Area;
-import org.harbinger.api.PushedReading;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.harbinger.api.Area;
 import org.harbinger.api.Label;
+import org.harbinger.api.Mode;
+import org.harbinger.api.PushedReading;
+import org.harbinger.api.Query;
+import org.harbinger.api.Range;
 import org.harbinger.api.Reach;
 import org.harbinger.api.Reason;
 import org.harbinger.api.Rows;
@@ -61,14 +61,21 @@ class SleepersTest implements Radio {
     @Test
     void shouldListTheNearestMatchesThoughTheySleepAndReadNoneInTheirStead() {
         List<Sensor> docks = IntStream.range(0, 5)
-                .mapToObj(n -> Sensor.of("line" + n, TestCluster.KIND, "north", 51.6 + 0.0001 * n, -0.12).withReach(n < 2 ? Reach.ON_WAKE : Reach.ALWAYS))
+                .mapToObj(n -> Sensor.of("line" + n, TestCluster.KIND, "north", 51.6 + 0.0001 * n, -0.12)
+                        .withReach(n < 2 ? Reach.ON_WAKE : Reach.ALWAYS))
                 .toList();
         docks.forEach(this::put);
         cluster.await(cluster.registry()
-                .push(docks.stream().map(dock -> PushedReading.of(dock.id(), 20, cluster.sim.nowMillis())).toList(), ""));
+                .push(
+                        docks.stream()
+                                .map(dock -> PushedReading.of(dock.id(), 20, cluster.sim.nowMillis()))
+                                .toList(),
+                        ""));
         cluster.runSeconds(10);
         awakeUntilMillis = Long.MAX_VALUE;
-        Query nearest = Query.of(TestCluster.KIND, new Area.Circle(51.6, -0.12, 500), Range.atLeast(1), Mode.TOP).withLimit(2).withThresholds(1, 0.1);
+        Query nearest = Query.of(TestCluster.KIND, new Area.Circle(51.6, -0.12, 500), Range.atLeast(1), Mode.TOP)
+                .withLimit(2)
+                .withThresholds(1, 0.1);
 
         for (String server : cluster.running()) {
             Rows rows = cluster.search(server, nearest).rows();

@@ -58,7 +58,7 @@ class EveryFieldTest {
               debt_ms: 80000000 last_seq: 9 kind: "bike-dock" model_version: 3
               reading { value: 7 seq: 8 taken_at_ms: LATELY }
               stay { since_ms: EARLIER }
-              pushed { as_of_ms: LATELY numbers: 1 last_ms: LATELY lost_messages: 0x01040209 }
+              pushed { as_of_ms: LATELY numbers: 1 last_ms: LATELY lost_messages: 0x01040209 source: 0x80000007 until_ms: LATELY }
             }""");
 
     /** Notes for a shard as it places a sensor, which it does not store. */
@@ -181,7 +181,7 @@ class EveryFieldTest {
                 cluster,
                 SAID + SCHEDULE
                         + "version carried.model_version carried.stay.visited carried.stay.start carried.stay.nudged_at_ms"
-                        + " carried.pushed.lost_messages");
+                        + " carried.pushed.lost_messages carried.pushed.source");
     }
 
     @Test
