@@ -15,7 +15,7 @@ The cluster noticed only after about three lost heartbeats in a row, which for a
 | Any 30 s without a message breaks the coverage | Exact, but 200 bays with hourly heartbeats have such a gap after one message in five at night, so their silence would never count. |
 | **Silence is evidence only up to the source's last message** | Chosen. From there the forecast fades as after a reading, and after `max_age_s` silence counts for nothing. |
 
-A busy source loses nothing, and a lone sensor gains nothing, which is right: nobody can tell its silence from a dead network.
+A lone sensor gains nothing, which is right: nobody can tell its silence from a dead network. A busy source loses little. `day-changes` still passes every gate, with 0.25 contacts a sensor-hour against 0.21 before, though other changes lie between those two runs.
 The old share of unheard time grew in a straight line, which understates a change in the last half hour of a six-hour silence. So a gap over 30 s gets a forecast of its own.
 
 The count of failed heartbeats stays, for what the new rule cannot do: once messages come again, it is all that remembers the gap.
