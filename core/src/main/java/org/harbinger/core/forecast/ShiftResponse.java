@@ -73,8 +73,10 @@ abstract sealed class ShiftResponse permits StateShiftResponse, LevelShiftRespon
     static ShiftResponse of(SensorModel model, Curve curve, Scale scale) {
         return model.kind.family() == Family.TWO_STATE
                 ? new StateShiftResponse(model, curve)
-                : new LevelShiftResponse(model, curve, scale);
-    }
+                : new LevelShiftResponse(model, curve, scale); }
+
+/** From now on its sensors are those of the shard with this scale. */
+void useScale(Scale other) {}
 
     /** Whether the hypothesis could change the forecast of a sensor last read at that time. */
     static boolean concerns(ChangepointHypothesis hypothesis, long lastMillis) {

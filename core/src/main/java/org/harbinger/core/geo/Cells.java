@@ -1,5 +1,6 @@
 package org.harbinger.core.geo;
 
+import org.jspecify.annotations.Nullable;
 import com.google.common.geometry.S1Angle;
 import com.google.common.geometry.S2Cap;
 import com.google.common.geometry.S2Cell;
@@ -22,13 +23,30 @@ public final class Cells {
     /** Cells of about 70 m. A range edge inside one counts as touching whatever touches the cell. */
     private static final int FINEST_LEVEL = 17;
 
-    private Cells() {}
+    private static final ThreadLocal<LastAnchor> LAST_ANCHOR = ThreadLocal.withInitial(LastAnchor::new);
+
+private static final class LastAnchor {
+Area.@Nullable Point point;
+long cell;
+}
+
+private Cells() {}
 
     public static long of(double lat, double lon) {
         return number(S2CellId.fromLatLng(S2LatLng.fromDegrees(lat, lon)));
     }
 
-    /** A box that holds the places in some leaf cells, which must be at least one. */
+    /** As {@link #of(double, double)}. Routing and planning each ask several times for the cell of one query's anchor. */
+public static long ofAnchor(Area.Point anchor) {
+LastAnchor last = LAST_ANCHOR.get();
+if (!anchor.equals(last.point)) {
+last.cell = of(anchor.lat(), anchor.lon());
+last.point = anchor;
+}
+return last.cell;
+}
+
+/** A box that holds the places in some leaf cells, which must be at least one. */
     public static Area.Box around(long... cells) {
         S2LatLngRect.Builder box = S2LatLngRect.Builder.empty();
         for (long cell : cells) {

@@ -60,8 +60,7 @@ public final class DrawnShapes {
 
     /** Whether preparing or searching an area may take too long for an event loop. */
     public static boolean isIntricate(Area area) {
-        return area.match(
-                _ -> false, _ -> false, _ -> false, drawn -> drawn.points() > FEW_POINTS || pieces(drawn) > FEW_PIECES);
+        return area instanceof DrawnArea drawn && (drawn.points() > FEW_POINTS || pieces(drawn) > FEW_PIECES);
     }
 
     /** Refuses what an area's own constructor cannot find. It may take seconds for the worst polygons. */

@@ -122,7 +122,7 @@ final class Ranking {
             execution.fetchAll(round(then), query, Coordinator.rangesOf(query, topology), contenders, weight);
             return;
         }
-        ShardRange home = topology.shardAt(query.kind(), Cells.of(anchor.lat(), anchor.lon()));
+        ShardRange home = topology.shardAt(query.kind(), Cells.ofAnchor(anchor));
         Round atHome = new Round(execution, first -> {
             Query nearer = narrowed(best(first));
             deciding = nearer.area();

@@ -1,5 +1,7 @@
 package org.harbinger.server.http;
 
+import java.util.ArrayList;
+import java.util.List;
 import io.netty.channel.EventLoop;
 import java.util.Collections;
 import java.util.Comparator;
@@ -36,7 +38,9 @@ final class HttpLane {
     private final FairQueue queue;
     private final HeadCache heads = new HeadCache();
     private final Http1Encoder encoder = new Http1Encoder();
-    private final Set<Exchange> exchanges = new LinkedHashSet<>();
+    /** Each knows its {@link Exchange#placeInLane}. A set would ask the JVM for a hash of each, which takes a call into its runtime. */
+private final List<Exchange> exchanges = new ArrayList<>();
+
     private final LinkedHashSet<Exchange> uncharged = new LinkedHashSet<>();
     private final LinkedHashSet<Blocked> blocked = new LinkedHashSet<>();
     private int yielding;
@@ -77,7 +81,8 @@ final class HttpLane {
     }
 
     void opened(Exchange exchange) {
-        exchanges.add(exchange);
+        exchange.placeInLane = exchanges.size();
+exchanges.add(exchange);
     }
 
     /** If too many exchanges are charged to nobody, the oldest is cut. */
@@ -88,9 +93,14 @@ final class HttpLane {
         }
     }
 
-    void finished(Exchange exchange) {
-        exchanges.remove(exchange);
-        uncharged.remove(exchange);
+    /** Call it once. */
+void finished(Exchange exchange) {
+Exchange last = exchanges.removeLast();
+if (!last.equals(exchange)) {
+last.placeInLane = exchange.placeInLane;
+exchanges.set(last.placeInLane, last);
+}
+if (!uncharged.isEmpty()) { uncharged.remove(exchange); }
     }
 
     void cutOverdue(long nowNanos) {
