@@ -23,7 +23,24 @@ final class JsonSyntax implements AnswerSyntax {
     private static final byte[] OPEN_COLLECTION = ascii("{\"type\":\"FeatureCollection\",");
     private static final byte[] CANDIDATES = ascii("\"candidates\":[");
     private static final byte[] FEATURES = ascii("\"features\":[");
-    private static final Literal FORECAST_FOR = Literal.of(",\"forecast_for\":");
+    private static final byte[] NO_BOXES = ascii("[]");
+private static final byte[] NO_LINK = ascii("null");
+/** Without the parts that have no fixed length. */
+private static final int MOST_SUMMARY_BYTES = 512;
+
+private static final Literal COUNTS = Literal.of("],\"counts\":");
+private static final Literal IN_SCOPE = Literal.of("{\"in_scope\":");
+private static final Literal VERIFIED_COUNT = Literal.of(",\"verified_match\":");
+private static final Literal PREDICTED_COUNT = Literal.of(",\"predicted_match\":");
+private static final Literal UNCHECKED_COUNT = Literal.of(",\"unchecked\":");
+private static final Literal REJECTED_COUNT = Literal.of(",\"rejected\":");
+private static final Literal PAGE_ROWS = Literal.of(",\"page_rows\":");
+private static final Literal COUNTED_FOR = Literal.of(",\"counted_for_ms\":");
+private static final Literal COMPLETE = Literal.of(",\"complete\":true,\"missing\":");
+private static final Literal INCOMPLETE = Literal.of(",\"complete\":false,\"missing\":");
+private static final Literal NEXT = Literal.of(",\"next\":");
+private static final Literal EXPECTED_MATCHES = Literal.of(",\"expected_matches\":");
+private static final Literal FORECAST_FOR = Literal.of(",\"forecast_for\":");
     private static final Literal SENT_AT = Literal.of(",\"sent_at\":");
 
     private final JsonRows writer;
@@ -85,18 +102,22 @@ final class JsonSyntax implements AnswerSyntax {
 
     @Override
     public void close(Bytes out, Answer answer, OptionalLong countedForMillis) {
-        byte[] summary = ("],\"counts\":" + counts(answer.counts()) + pageRows(answer)
-                        + (countedForMillis.isPresent() ? ",\"counted_for_ms\":" + countedForMillis.getAsLong() : "")
-                        + ",\"complete\":" + answer.complete()
-                        + ",\"missing\":" + boxes(answer.missing())
-                        + ",\"next\":" + next(answer)
-                        + ExtrasJson.members(answer.extras())
-                        + ",\"expected_matches\":")
-                .getBytes(StandardCharsets.UTF_8);
-        out.reserve(summary.length + 192);
-        byte[] text = out.array();
-        int at = JsonText.raw(text, out.size(), summary);
-        at = JsonText.fourPlaces(text, at, Math.round(answer.expectedMatches() * 1e3) * 10);
+        byte[] missing = answer.missing().isEmpty() ? NO_BOXES : ascii(boxes(answer.missing()));
+byte[] next = answer.nextCursor() == null ? NO_LINK : link(answer.nextCursor()).getBytes(StandardCharsets.UTF_8);
+byte[] extras = ExtrasJson.members(answer.extras()).getBytes(StandardCharsets.UTF_8);
+out.reserve(MOST_SUMMARY_BYTES + missing.length + next.length + extras.length);
+byte[] text = out.array();
+int at = counts(text, COUNTS.write(text, out.size()), answer.counts());
+// The counts are those of all pages, so a reader could not tell from them that a page had lost rows.
+if (query.cursor() != null || answer.nextCursor() != null) {
+at = JsonText.integer(text, PAGE_ROWS.write(text, at), rowCount);
+}
+if (countedForMillis.isPresent()) {
+at = JsonText.integer(text, COUNTED_FOR.write(text, at), countedForMillis.getAsLong());
+}
+at = JsonText.raw(text, (answer.complete() ? COMPLETE : INCOMPLETE).write(text, at), missing);
+at = JsonText.raw(text, JsonText.raw(text, NEXT.write(text, at), next), extras);
+at = JsonText.fourPlaces(text, EXPECTED_MATCHES.write(text, at), Math.round(answer.expectedMatches() * 1e3) * 10);
         if (answer.forecastForMillis().isPresent()) {
             at = JsonText.time(
                     text,
@@ -108,12 +129,17 @@ final class JsonSyntax implements AnswerSyntax {
     }
 
     static String counts(Counts counts) {
-        return "{\"in_scope\":" + counts.inScope()
-                + ",\"verified_match\":" + counts.verifiedMatch()
-                + ",\"predicted_match\":" + counts.predictedMatch()
-                + ",\"unchecked\":" + counts.unchecked()
-                + ",\"rejected\":" + counts.rejected() + "}";
-    }
+byte[] text = new byte[MOST_SUMMARY_BYTES];
+return new String(text, 0, counts(text, 0, counts), StandardCharsets.US_ASCII);
+}
+
+private static int counts(byte[] text, int start, Counts counts) {
+int at = JsonText.integer(text, IN_SCOPE.write(text, start), counts.inScope());
+at = JsonText.integer(text, VERIFIED_COUNT.write(text, at), counts.verifiedMatch());
+at = JsonText.integer(text, PREDICTED_COUNT.write(text, at), counts.predictedMatch());
+at = JsonText.integer(text, UNCHECKED_COUNT.write(text, at), counts.unchecked());
+return character(text, JsonText.integer(text, REJECTED_COUNT.write(text, at), counts.rejected()), '}');
+}
 
     static String boxes(List<Area.Box> boxes) {
         return boxes.isEmpty()
@@ -123,19 +149,13 @@ final class JsonSyntax implements AnswerSyntax {
                         .collect(Collectors.joining(",", "[", "]"));
     }
 
-    /** The counts are those of all pages, so a reader could not tell from them that a page had lost rows. */
-    private String pageRows(Answer answer) {
-        return query.cursor() == null && answer.nextCursor() == null ? "" : ",\"page_rows\":" + rowCount;
-    }
+    
 
     /** A percent-encoded address holds nothing that JSON would escape. */
-    private String next(Answer answer) {
-        if (answer.nextCursor() == null) {
-            return "null";
-        }
+    private String link(String cursor) {
         return '"'
                 + linkPrefix
-                + SearchUrl.of(query.withCursor(answer.nextCursor()))
+                + SearchUrl.of(query.withCursor(cursor))
                 + (geo ? "&format=geojson" : "")
                 + '"';
     }

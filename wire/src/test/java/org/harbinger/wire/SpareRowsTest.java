@@ -29,7 +29,7 @@ class SpareRowsTest {
         assertThat(second.id(0)).isEqualTo("b");
         assertThat(second.hasReading(0)).isFalse();
         assertThat(second.lat(0)).isZero();
-        assertThat(SpareRows.take(90).capacity()).isEqualTo(90);
+        assertThat(SpareRows.take(90).cells()).isNotSameAs(memory);
         assertThatThrownBy(() -> first.label(0)).isInstanceOf(IndexOutOfBoundsException.class);
         assertThatThrownBy(() -> first.id(0)).isInstanceOf(IndexOutOfBoundsException.class);
     }
