@@ -60,21 +60,16 @@ final class CachedChances {
         ChanceCache cache = cacheFor(Horizon.of(time));
         LineTable table = cache.tableFor(edges);
         table.lookUp(slots, from, to, edges, time, out);
-        ModelScratch scratch = null;
-for (int i = nextUnknown(out, from, to); i < to; i = nextUnknown(out, i + 1, to)) {
-if (sensors.evidenceMillis(slots[i]) == Track.NEVER) {
-continue;
-}
-if (scratch == null) {
-asked.note(edges);
-scratch = rows.borrowScratch();
-}
-synchronized (rows.scratchOf(slots[i])) {
-FullForecast sensor = load(scratch, slots[i], cache.horizon, time);
-out[i] = sensor == null ? Float.NaN : table.resolve(sensor, edges, time);
-}
-}
-if (scratch != null) { scratch.giveBack(); }
+        for (int i = nextUnknown(out, from, to); i < to; i = nextUnknown(out, i + 1, to)) {
+            if (sensors.evidenceMillis(slots[i]) == Track.NEVER) {
+                continue;
+            }
+            asked.note(edges);
+            synchronized (rows.scratchOf(slots[i])) {
+                FullForecast sensor = load(slots[i], cache.horizon, time);
+                out[i] = sensor == null ? Float.NaN : table.resolve(sensor, edges, time);
+            }
+        }
     }
 
     /** As {@link Forecaster#ownProbabilities}. */
@@ -95,14 +90,14 @@ if (scratch != null) { scratch.giveBack(); }
         }
     }
 
-private float resolveOwn(int slot, Range range, ChanceCache cache, ForecastTime time) {
-Edges edges = Edges.of(kind, range);
-asked.note(edges);
-synchronized (rows.scratchOf(slot)) {
-FullForecast sensor = load(rows.scratchOf(slot), slot, cache.horizon, time);
-return sensor == null ? Float.NaN : cache.ownEdges().resolve(sensor, edges, time);
-}
-}
+    private float resolveOwn(int slot, Range range, ChanceCache cache, ForecastTime time) {
+        Edges edges = Edges.of(kind, range);
+        asked.note(edges);
+        synchronized (rows.scratchOf(slot)) {
+            FullForecast sensor = load(slot, cache.horizon, time);
+            return sensor == null ? Float.NaN : cache.ownEdges().resolve(sensor, edges, time);
+        }
+    }
 
     /** Whether every value of the kind lies between them, or none. */
     private static boolean needNoForecast(Edges edges) {
@@ -124,7 +119,8 @@ return sensor == null ? Float.NaN : cache.ownEdges().resolve(sensor, edges, time
     }
 
     /** Null for a sensor that was never read. Hold the slot's lock. */
-    private @Nullable FullForecast load(ModelScratch scratch, int slot, Horizon horizon, ForecastTime time) {
+    private @Nullable FullForecast load(int slot, Horizon horizon, ForecastTime time) {
+        ModelScratch scratch = rows.scratchOf(slot);
         return scratch.loadLast(slot)
                 ? new FullForecast(chances, onset, horizon, scratch, slot, time.nowMillis())
                 : null;
@@ -136,7 +132,7 @@ return sensor == null ? Float.NaN : cache.ownEdges().resolve(sensor, edges, time
         if (kind.family() != Family.TWO_STATE) {
             ChanceCache cache = cacheFor(Horizon.narrowest(time));
             synchronized (rows.scratchOf(slot)) {
-                FullForecast sensor = load(rows.scratchOf(slot), slot, cache.horizon, time);
+                FullForecast sensor = load(slot, cache.horizon, time);
                 return sensor == null ? null : cache.values(sensor, time);
             }
         }

@@ -50,7 +50,7 @@ final class LevelShiftResponse extends ShiftResponse {
     /** Moves cancel out if they end this near to where they began, as a share of their path. */
     private static final float UNDONE_SHARE = ChangepointHypothesis.UNDO_DOUBT;
 
-    private Scale scale;
+    private final Scale scale;
 
     // What the sensor does alone, on the scale: its expected change and its spread up to now, and its spread in a step.
     private float ownChange;
@@ -73,10 +73,8 @@ final class LevelShiftResponse extends ShiftResponse {
 
     LevelShiftResponse(SensorModel model, Curve curve, Scale scale) {
         super(model, curve);
-        this.scale = scale; }
-
-@Override
-void useScale(Scale other) { scale = other; }
+        this.scale = scale;
+    }
 
     @Override
     void lookAt(long millis) {

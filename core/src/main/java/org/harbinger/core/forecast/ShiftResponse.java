@@ -73,10 +73,8 @@ abstract sealed class ShiftResponse permits StateShiftResponse, LevelShiftRespon
     static ShiftResponse of(SensorModel model, Curve curve, Scale scale) {
         return model.kind.family() == Family.TWO_STATE
                 ? new StateShiftResponse(model, curve)
-                : new LevelShiftResponse(model, curve, scale); }
-
-/** From now on its sensors are those of the shard with this scale. */
-void useScale(Scale other) {}
+                : new LevelShiftResponse(model, curve, scale);
+    }
 
     /** Whether the hypothesis could change the forecast of a sensor last read at that time. */
     static boolean concerns(ChangepointHypothesis hypothesis, long lastMillis) {
