@@ -23,4 +23,6 @@ def verdict:
      each(.queries.failed),
      each(verdict)]
   | "| " + (map(tostring) | join(" | ")) + " |"),
+([$reports[] | select(.memory)] | group_by(.engine)[]
+  | "\n\(.[0].engine): \(each(.memory.bytes_per_sensor_replica | round)) bytes of live heap for each replica of a sensor"),
 ($reports[] | select(.passed == false) | "\nFAILED: \(.engine), run \(.run): \(.failures | join("; "))")

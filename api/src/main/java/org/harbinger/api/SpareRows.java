@@ -12,9 +12,9 @@ public final class SpareRows {
     private static final int FEWEST_ROWS = 32;
 
     /** In one spare. The longest page fits. */
-private static final int MOST_ROWS = 16_384;
-/** In all of a thread's spares, which is about 3.5 MB. With less, each long page would push out all the others. */
-private static final int MOST_ROWS_IN_ALL = 40_960;
+    private static final int MOST_ROWS = 16_384;
+    /** In all of a thread's spares, which is about 3.5 MB. With less, each long page would push out all the others. */
+    private static final int MOST_ROWS_IN_ALL = 40_960;
     /** A query may hold its rows while it waits for sensors, so they must not be far too large. */
     private static final int MOST_TIMES_TOO_LARGE = 4;
 
@@ -27,20 +27,21 @@ private static final int MOST_ROWS_IN_ALL = 40_960;
     public static Rows take(int expectedSize) {
         if (expectedSize >= FEWEST_ROWS) {
             List<Rows> spares = SPARES.get();
-for (int i = spares.size() - 1; i >= 0; i--) {
+            for (int i = spares.size() - 1; i >= 0; i--) {
                 int capacity = spares.get(i).capacity();
                 if (capacity >= expectedSize && capacity / MOST_TIMES_TOO_LARGE <= expectedSize) {
                     return spares.remove(i);
                 }
             }
         }
-        return new Rows(expectedSize < FEWEST_ROWS || expectedSize > MOST_ROWS / 2 ? expectedSize : roundedUp(expectedSize));
-}
+        return new Rows(
+                expectedSize < FEWEST_ROWS || expectedSize > MOST_ROWS / 2 ? expectedSize : roundedUp(expectedSize));
+    }
 
-/** To one of two sizes in each doubling, so that a few spares fit answers of every size. */
-private static int roundedUp(int rows) {
-int step = Integer.highestOneBit(rows) / 2;
-return (rows + step - 1) / step * step;
+    /** To one of two sizes in each doubling, so that a few spares fit answers of every size. */
+    private static int roundedUp(int rows) {
+        int step = Integer.highestOneBit(rows) / 2;
+        return (rows + step - 1) / step * step;
     }
 
     /** Takes rows that nobody will use again. Whoever does gets an exception, never another answer's rows. */

@@ -24,23 +24,23 @@ final class JsonSyntax implements AnswerSyntax {
     private static final byte[] CANDIDATES = ascii("\"candidates\":[");
     private static final byte[] FEATURES = ascii("\"features\":[");
     private static final byte[] NO_BOXES = ascii("[]");
-private static final byte[] NO_LINK = ascii("null");
-/** Without the parts that have no fixed length. */
-private static final int MOST_SUMMARY_BYTES = 512;
+    private static final byte[] NO_LINK = ascii("null");
+    /** Without the parts that have no fixed length. */
+    private static final int MOST_SUMMARY_BYTES = 512;
 
-private static final Literal COUNTS = Literal.of("],\"counts\":");
-private static final Literal IN_SCOPE = Literal.of("{\"in_scope\":");
-private static final Literal VERIFIED_COUNT = Literal.of(",\"verified_match\":");
-private static final Literal PREDICTED_COUNT = Literal.of(",\"predicted_match\":");
-private static final Literal UNCHECKED_COUNT = Literal.of(",\"unchecked\":");
-private static final Literal REJECTED_COUNT = Literal.of(",\"rejected\":");
-private static final Literal PAGE_ROWS = Literal.of(",\"page_rows\":");
-private static final Literal COUNTED_FOR = Literal.of(",\"counted_for_ms\":");
-private static final Literal COMPLETE = Literal.of(",\"complete\":true,\"missing\":");
-private static final Literal INCOMPLETE = Literal.of(",\"complete\":false,\"missing\":");
-private static final Literal NEXT = Literal.of(",\"next\":");
-private static final Literal EXPECTED_MATCHES = Literal.of(",\"expected_matches\":");
-private static final Literal FORECAST_FOR = Literal.of(",\"forecast_for\":");
+    private static final Literal COUNTS = Literal.of("],\"counts\":");
+    private static final Literal IN_SCOPE = Literal.of("{\"in_scope\":");
+    private static final Literal VERIFIED_COUNT = Literal.of(",\"verified_match\":");
+    private static final Literal PREDICTED_COUNT = Literal.of(",\"predicted_match\":");
+    private static final Literal UNCHECKED_COUNT = Literal.of(",\"unchecked\":");
+    private static final Literal REJECTED_COUNT = Literal.of(",\"rejected\":");
+    private static final Literal PAGE_ROWS = Literal.of(",\"page_rows\":");
+    private static final Literal COUNTED_FOR = Literal.of(",\"counted_for_ms\":");
+    private static final Literal COMPLETE = Literal.of(",\"complete\":true,\"missing\":");
+    private static final Literal INCOMPLETE = Literal.of(",\"complete\":false,\"missing\":");
+    private static final Literal NEXT = Literal.of(",\"next\":");
+    private static final Literal EXPECTED_MATCHES = Literal.of(",\"expected_matches\":");
+    private static final Literal FORECAST_FOR = Literal.of(",\"forecast_for\":");
     private static final Literal SENT_AT = Literal.of(",\"sent_at\":");
 
     private final JsonRows writer;
@@ -103,21 +103,24 @@ private static final Literal FORECAST_FOR = Literal.of(",\"forecast_for\":");
     @Override
     public void close(Bytes out, Answer answer, OptionalLong countedForMillis) {
         byte[] missing = answer.missing().isEmpty() ? NO_BOXES : ascii(boxes(answer.missing()));
-byte[] next = answer.nextCursor() == null ? NO_LINK : link(answer.nextCursor()).getBytes(StandardCharsets.UTF_8);
-byte[] extras = ExtrasJson.members(answer.extras()).getBytes(StandardCharsets.UTF_8);
-out.reserve(MOST_SUMMARY_BYTES + missing.length + next.length + extras.length);
-byte[] text = out.array();
-int at = counts(text, COUNTS.write(text, out.size()), answer.counts());
-// The counts are those of all pages, so a reader could not tell from them that a page had lost rows.
-if (query.cursor() != null || answer.nextCursor() != null) {
-at = JsonText.integer(text, PAGE_ROWS.write(text, at), rowCount);
-}
-if (countedForMillis.isPresent()) {
-at = JsonText.integer(text, COUNTED_FOR.write(text, at), countedForMillis.getAsLong());
-}
-at = JsonText.raw(text, (answer.complete() ? COMPLETE : INCOMPLETE).write(text, at), missing);
-at = JsonText.raw(text, JsonText.raw(text, NEXT.write(text, at), next), extras);
-at = JsonText.fourPlaces(text, EXPECTED_MATCHES.write(text, at), Math.round(answer.expectedMatches() * 1e3) * 10);
+        byte[] next = answer.nextCursor() == null
+                ? NO_LINK
+                : link(answer.nextCursor()).getBytes(StandardCharsets.UTF_8);
+        byte[] extras = ExtrasJson.members(answer.extras()).getBytes(StandardCharsets.UTF_8);
+        out.reserve(MOST_SUMMARY_BYTES + missing.length + next.length + extras.length);
+        byte[] text = out.array();
+        int at = counts(text, COUNTS.write(text, out.size()), answer.counts());
+        // The counts are those of all pages, so a reader could not tell from them that a page had lost rows.
+        if (query.cursor() != null || answer.nextCursor() != null) {
+            at = JsonText.integer(text, PAGE_ROWS.write(text, at), rowCount);
+        }
+        if (countedForMillis.isPresent()) {
+            at = JsonText.integer(text, COUNTED_FOR.write(text, at), countedForMillis.getAsLong());
+        }
+        at = JsonText.raw(text, (answer.complete() ? COMPLETE : INCOMPLETE).write(text, at), missing);
+        at = JsonText.raw(text, JsonText.raw(text, NEXT.write(text, at), next), extras);
+        at = JsonText.fourPlaces(
+                text, EXPECTED_MATCHES.write(text, at), Math.round(answer.expectedMatches() * 1e3) * 10);
         if (answer.forecastForMillis().isPresent()) {
             at = JsonText.time(
                     text,
@@ -129,17 +132,17 @@ at = JsonText.fourPlaces(text, EXPECTED_MATCHES.write(text, at), Math.round(answ
     }
 
     static String counts(Counts counts) {
-byte[] text = new byte[MOST_SUMMARY_BYTES];
-return new String(text, 0, counts(text, 0, counts), StandardCharsets.US_ASCII);
-}
+        byte[] text = new byte[MOST_SUMMARY_BYTES];
+        return new String(text, 0, counts(text, 0, counts), StandardCharsets.US_ASCII);
+    }
 
-private static int counts(byte[] text, int start, Counts counts) {
-int at = JsonText.integer(text, IN_SCOPE.write(text, start), counts.inScope());
-at = JsonText.integer(text, VERIFIED_COUNT.write(text, at), counts.verifiedMatch());
-at = JsonText.integer(text, PREDICTED_COUNT.write(text, at), counts.predictedMatch());
-at = JsonText.integer(text, UNCHECKED_COUNT.write(text, at), counts.unchecked());
-return character(text, JsonText.integer(text, REJECTED_COUNT.write(text, at), counts.rejected()), '}');
-}
+    private static int counts(byte[] text, int start, Counts counts) {
+        int at = JsonText.integer(text, IN_SCOPE.write(text, start), counts.inScope());
+        at = JsonText.integer(text, VERIFIED_COUNT.write(text, at), counts.verifiedMatch());
+        at = JsonText.integer(text, PREDICTED_COUNT.write(text, at), counts.predictedMatch());
+        at = JsonText.integer(text, UNCHECKED_COUNT.write(text, at), counts.unchecked());
+        return character(text, JsonText.integer(text, REJECTED_COUNT.write(text, at), counts.rejected()), '}');
+    }
 
     static String boxes(List<Area.Box> boxes) {
         return boxes.isEmpty()
@@ -149,14 +152,8 @@ return character(text, JsonText.integer(text, REJECTED_COUNT.write(text, at), co
                         .collect(Collectors.joining(",", "[", "]"));
     }
 
-    
-
     /** A percent-encoded address holds nothing that JSON would escape. */
     private String link(String cursor) {
-        return '"'
-                + linkPrefix
-                + SearchUrl.of(query.withCursor(cursor))
-                + (geo ? "&format=geojson" : "")
-                + '"';
+        return '"' + linkPrefix + SearchUrl.of(query.withCursor(cursor)) + (geo ? "&format=geojson" : "") + '"';
     }
 }

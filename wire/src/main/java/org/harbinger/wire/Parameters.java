@@ -15,15 +15,15 @@ public final class Parameters {
     private static final boolean FAST_PARSER = true;
 
     private final Map<String, String> values = new LinkedHashMap<>();
-/** A bit for the hash of each name. A search asks about dozens of names that are not there. */
-private long hashes;
-/** The list that {@link #allowOnly} last accepted. */
-private @Nullable List<String> allowed;
+    /** A bit for the hash of each name. A search asks about dozens of names that are not there. */
+    private long hashes;
+    /** The list that {@link #allowOnly} last accepted. */
+    private @Nullable List<String> allowed;
 
     /** For the members of a JSON object that mean what these parameters do. */
     Parameters(Map<String, String> members) {
         values.putAll(members);
-members.keySet().forEach(name -> hashes |= 1L << name.hashCode());
+        members.keySet().forEach(name -> hashes |= 1L << name.hashCode());
     }
 
     Parameters(String query) {
@@ -35,7 +35,7 @@ members.keySet().forEach(name -> hashes |= 1L << name.hashCode());
                 String name = Url.decode("query", spaced.substring(start, equals));
                 String value = equals == end ? "" : spaced.substring(equals + 1, end);
                 Refusal.require(values.put(name, Url.decode(name, value)) == null, name, "is given twice");
-hashes |= 1L << name.hashCode();
+                hashes |= 1L << name.hashCode();
             }
         }
     }
@@ -49,12 +49,17 @@ hashes |= 1L << name.hashCode();
     }
 
     /** Refuses any other parameter: a misspelt filter must not widen a search in silence. {@code where.KEY} stands for any key. */
-    public void allowOnly(List<String> known) { if (known.equals(allowed)) { return; }
+    public void allowOnly(List<String> known) {
+        if (known.equals(allowed)) {
+            return;
+        }
         for (String name : values.keySet()) {
             if (!known.contains(name) && !known.contains(name.substring(0, name.indexOf('.') + 1) + "KEY")) {
                 String choices = known.isEmpty() ? "it takes none" : "it takes " + String.join(", ", known);
-                throw Refusal.invalid(name, "is not a parameter of this path; " + choices); } }
-allowed = known;
+                throw Refusal.invalid(name, "is not a parameter of this path; " + choices);
+            }
+        }
+        allowed = known;
     }
 
     /** The parameters whose names start with a prefix, by the rest of the name. */

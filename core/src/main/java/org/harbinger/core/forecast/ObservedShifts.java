@@ -98,8 +98,11 @@ final class ObservedShifts {
 
     /** How far most sensors have gone on the scale, at least, by the shifts after a moment. Zero if those go both ways. */
     float since(long millis, Scale scale) {
-        if (shifts.isEmpty()) { return 0; }
-float sum = 0; for (Change shift : shifts) {
+        if (shifts.isEmpty()) {
+            return 0;
+        }
+        float sum = 0;
+        for (Change shift : shifts) {
             float distance = shift.millis > millis ? shift.distance(scale) : 0;
             if (sum * distance < 0) {
                 return 0;

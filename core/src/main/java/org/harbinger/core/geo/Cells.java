@@ -1,6 +1,5 @@
 package org.harbinger.core.geo;
 
-import org.jspecify.annotations.Nullable;
 import com.google.common.geometry.S1Angle;
 import com.google.common.geometry.S2Cap;
 import com.google.common.geometry.S2Cell;
@@ -12,6 +11,7 @@ import com.google.common.geometry.S2RegionCoverer;
 import java.util.ArrayList;
 import org.harbinger.api.Area;
 import org.harbinger.api.DrawnArea;
+import org.jspecify.annotations.Nullable;
 
 /** S2 leaf cells, numbered from 0 along the Hilbert curve so that they compare as plain longs. */
 public final class Cells {
@@ -25,28 +25,28 @@ public final class Cells {
 
     private static final ThreadLocal<LastAnchor> LAST_ANCHOR = ThreadLocal.withInitial(LastAnchor::new);
 
-private static final class LastAnchor {
-Area.@Nullable Point point;
-long cell;
-}
+    private static final class LastAnchor {
+        Area.@Nullable Point point;
+        long cell;
+    }
 
-private Cells() {}
+    private Cells() {}
 
     public static long of(double lat, double lon) {
         return number(S2CellId.fromLatLng(S2LatLng.fromDegrees(lat, lon)));
     }
 
     /** As {@link #of(double, double)}. Routing and planning each ask several times for the cell of one query's anchor. */
-public static long ofAnchor(Area.Point anchor) {
-LastAnchor last = LAST_ANCHOR.get();
-if (!anchor.equals(last.point)) {
-last.cell = of(anchor.lat(), anchor.lon());
-last.point = anchor;
-}
-return last.cell;
-}
+    public static long ofAnchor(Area.Point anchor) {
+        LastAnchor last = LAST_ANCHOR.get();
+        if (!anchor.equals(last.point)) {
+            last.cell = of(anchor.lat(), anchor.lon());
+            last.point = anchor;
+        }
+        return last.cell;
+    }
 
-/** A box that holds the places in some leaf cells, which must be at least one. */
+    /** A box that holds the places in some leaf cells, which must be at least one. */
     public static Area.Box around(long... cells) {
         S2LatLngRect.Builder box = S2LatLngRect.Builder.empty();
         for (long cell : cells) {

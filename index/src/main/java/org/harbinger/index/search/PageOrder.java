@@ -1,7 +1,14 @@
 package org.harbinger.index.search;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
+import java.util.function.IntFunction;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 import org.harbinger.core.geo.Cells;
 import org.harbinger.index.search.wire.PagePosition;
 import org.jspecify.annotations.Nullable;
@@ -26,31 +33,41 @@ final class PageOrder {
 
     /** The first {@code limit} of some keys and ids that come after a position. */
     static Selection select(
-            long[] keys, java.util.function.IntFunction<byte[]> ids, @Nullable PagePosition after, int limit) {
+            int size, IntToLongFunction keyOf, IntFunction<byte[]> ids, @Nullable PagePosition after, int limit) {
         byte[] afterId = after == null ? new byte[0] : after.getId().toByteArray();
-        int[] later = new int[keys.length];
-        int count = 0;
+        IntList kept = new IntArrayList(Math.min(size, limit));
+        LongList keys = new LongArrayList(Math.min(size, limit));
+        int later = 0;
+        long highest = Long.MIN_VALUE;
         boolean rising = true;
-        for (int i = 0; i < keys.length; i++) {
+        for (int i = 0; i < size; i++) {
+            long key = keyOf.applyAsLong(i);
             if (after == null
-                    || keys[i] > after.getKey()
-                    || (keys[i] == after.getKey() && Arrays.compareUnsigned(ids.apply(i), afterId) > 0)) {
-                rising &= count == 0 || keys[i] > keys[later[count - 1]];
-                later[count++] = i;
+                    || key > after.getKey()
+                    || (key == after.getKey() && Arrays.compareUnsigned(ids.apply(i), afterId) > 0)) {
+                later++;
+                // Sensors are found nearly in cell order, so a page of a large shard keeps little more than itself.
+                if (kept.size() < limit || key <= highest) {
+                    rising &= key > highest;
+                    highest = Math.max(highest, key);
+                    kept.add(i);
+                    keys.add(key);
+                }
             }
         }
-        // Sensors are found nearly in cell order, which a merge sort only has to confirm.
-        if (!rising) {
+        int[] chosen = new int[Math.min(limit, later)];
+        if (rising) {
+            kept.getElements(0, chosen, 0, chosen.length);
+        } else {
+            int[] order = IntStream.range(0, kept.size()).toArray();
             IntArrays.mergeSort(
-                    later,
-                    0,
-                    count,
-                    (a, b) -> keys[a] != keys[b]
-                            ? Long.compare(keys[a], keys[b])
-                            : Arrays.compareUnsigned(ids.apply(a), ids.apply(b)));
+                    order,
+                    (a, b) -> keys.getLong(a) != keys.getLong(b)
+                            ? Long.compare(keys.getLong(a), keys.getLong(b))
+                            : Arrays.compareUnsigned(ids.apply(kept.getInt(a)), ids.apply(kept.getInt(b))));
+            Arrays.setAll(chosen, i -> kept.getInt(order[i]));
         }
-        int taken = Math.min(limit, count);
-        return new Selection(Arrays.copyOf(later, taken), count - taken);
+        return new Selection(chosen, later - chosen.length);
     }
 
     /** The chosen indexes in page order, and how many more there were. */

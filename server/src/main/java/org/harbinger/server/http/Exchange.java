@@ -56,8 +56,8 @@ abstract class Exchange {
     private boolean replied;
     private boolean finished;
 
-/** For the lane to keep. */
-int placeInLane;
+    /** For the lane to keep. */
+    int placeInLane;
 
     Exchange(HttpFront front, HttpLane lane, Turn turn, Footprint footprint, Receipt receipt) {
         this.receipt = receipt;

@@ -1,13 +1,12 @@
 package org.harbinger.server.http;
 
-import java.util.ArrayList;
-import java.util.List;
 import io.netty.channel.EventLoop;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Collectors;
 import org.harbinger.runtime.FairQueue;
 import org.harbinger.runtime.Loop;
@@ -39,7 +38,7 @@ final class HttpLane {
     private final HeadCache heads = new HeadCache();
     private final Http1Encoder encoder = new Http1Encoder();
     /** Each knows its {@link Exchange#placeInLane}. A set would ask the JVM for a hash of each, which takes a call into its runtime. */
-private final List<Exchange> exchanges = new ArrayList<>();
+    private final List<Exchange> exchanges = new ArrayList<>();
 
     private final LinkedHashSet<Exchange> uncharged = new LinkedHashSet<>();
     private final LinkedHashSet<Blocked> blocked = new LinkedHashSet<>();
@@ -82,7 +81,7 @@ private final List<Exchange> exchanges = new ArrayList<>();
 
     void opened(Exchange exchange) {
         exchange.placeInLane = exchanges.size();
-exchanges.add(exchange);
+        exchanges.add(exchange);
     }
 
     /** If too many exchanges are charged to nobody, the oldest is cut. */
@@ -94,13 +93,15 @@ exchanges.add(exchange);
     }
 
     /** Call it once. */
-void finished(Exchange exchange) {
-Exchange last = exchanges.removeLast();
-if (!last.equals(exchange)) {
-last.placeInLane = exchange.placeInLane;
-exchanges.set(last.placeInLane, last);
-}
-if (!uncharged.isEmpty()) { uncharged.remove(exchange); }
+    void finished(Exchange exchange) {
+        Exchange last = exchanges.removeLast();
+        if (!last.equals(exchange)) {
+            last.placeInLane = exchange.placeInLane;
+            exchanges.set(last.placeInLane, last);
+        }
+        if (!uncharged.isEmpty()) {
+            uncharged.remove(exchange);
+        }
     }
 
     void cutOverdue(long nowNanos) {
