@@ -75,6 +75,11 @@ public final class Feed {
                         .thenApply(FeedReply::toByteString));
     }
 
+    /** Refuses whatever needs the feed, until an upgrade from 0.4.0 is finalized. */
+    public void requireAvailable() {
+        rpc.versions().require(ClusterVersion.RELEASE_0_5);
+    }
+
     /** For a new replica. */
     public FeedLog newLog(long group) {
         return new FeedLog(group, copies.files());
@@ -92,7 +97,7 @@ public final class Feed {
      */
     public CompletableFuture<FeedPage> read(Ask ask, BooleanSupplier keepsWaiting) {
         return Futures.attempt(() -> {
-            rpc.versions().require(ClusterVersion.RELEASE_0_5);
+            requireAvailable();
             long endNanos = clock.monotonicNanos() + ask.waitMillis * 1_000_000;
             String after = ask.after;
             if (after == null || after.equals(FeedPage.NOW)) {

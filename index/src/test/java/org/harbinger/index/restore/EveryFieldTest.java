@@ -63,7 +63,7 @@ class EveryFieldTest {
 
     /** Notes for a shard as it places a sensor, which it does not store. */
     private static final String NOTES = "was_shared heeds_floor elsewhere_until_ms rests_an_hour is_new carried.place"
-            + " carried.ledger_lost carried.missing_epoch carried.stepped_at_ms owed clears_read_cap";
+            + " carried.ledger_lost carried.missing_epoch carried.stepped_at_ms carried.feed_stamp owed clears_read_cap";
 
     /** What cannot be planted: it is from before cluster version 10, or it lasts only while a contact is under way. */
     private static final String PASSING =

@@ -116,7 +116,7 @@ public final class AccessRoutes {
         }
         Boolean feed = fields.optionalFlag("feed");
         if (Boolean.TRUE.equals(feed)) {
-            node.versions().require(ClusterVersion.RELEASE_0_5);
+            node.feed().requireAvailable();
         }
         // The hash is chosen from the map that the write is conditional on, or it could be one revoked since.
         ApiKey key = request.write(() -> admin.changeKey(name, "".equals(push), old -> {

@@ -112,7 +112,7 @@ public final class ClusterRoutes {
     private Settings changeSettings(Request request) {
         UnaryOperator<Settings> change = changeOfSettings(request.fields());
         if (!change.apply(Settings.DEFAULT).hasUsualFeed()) {
-            node.versions().require(ClusterVersion.RELEASE_0_5);
+            node.feed().requireAvailable();
         }
         Settings saved = request.write(() -> admin.changeSettings(change));
         node.revocations().awaitSaved().join();

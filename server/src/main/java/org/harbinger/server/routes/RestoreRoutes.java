@@ -115,7 +115,7 @@ public final class RestoreRoutes {
         Fields fields = request.fields();
         ApiKey key = keyOf(fields);
         if (key.feed()) {
-            node.versions().require(ClusterVersion.RELEASE_0_5);
+            node.feed().requireAvailable();
         }
         List<String> otherNames = fields.has("other_names") ? fields.texts("other_names") : List.of();
         return Map.of("saved", request.write(() -> admin.restoreKey(key, otherNames)) ? 1 : 0);
