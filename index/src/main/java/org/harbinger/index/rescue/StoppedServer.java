@@ -68,7 +68,10 @@ public record StoppedServer(String title, Disk folder, FolderOwner owner, List<G
 
     /** Whether a copy needs the file. Those that a recovery set aside are of another history, and no backup has the audit. */
     public static boolean isCopied(String file) {
-        return !file.startsWith(RescueNote.FILE) && !file.startsWith("written-off-") && !file.startsWith("audit-");
+        return !file.startsWith(RescueNote.FILE)
+                && !file.startsWith("written-off-")
+                && !file.startsWith("audit-")
+                && !file.startsWith("feed");
     }
 
     /** Syncs nothing, since no copy outlives its process. Gives a line about each file that could not be read to its end. */

@@ -12,7 +12,6 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.harbinger.api.Area;
 import org.harbinger.api.ClusterGeneration;
-import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Liabilities;
