@@ -1,5 +1,7 @@
 """Holds the feed of readings to its order, and to the readings that answers showed."""
 
+import bisect
+
 from checks.history import History
 from checks.search import unix_ms
 from checks.shown import Shown
@@ -25,11 +27,13 @@ def check(history: History, verdict: Verdict) -> None:
 
 def check_shown(history: History, verdict: Verdict, shown: Shown) -> None:
     pages = history.of("feed")
-    fed = {(id, seq): (value, taken_at) for page in pages for id, seq, value, taken_at in page["lines"]}
-    last_gap = max((page["t1"] for page in pages if page["status"] == 410), default=0)
-    caught_up = max((page["t0"] for page in pages if page["status"] == 200 and not page["more"]), default=0)
+    fed = {(id, seq): (value, unix_ms(taken_at)) for page in pages for id, seq, value, taken_at in page["lines"]}
+    gaps = [page["t1"] for page in pages if page["status"] == 410]
+    catch_ups = [page["t0"] for page in pages if page["status"] == 200 and not page["more"]]
     for id, seq, value, taken_at in shown.readings:
-        # It goes by when each was taken, since a restore shows a reading from before its gap under a new number.
-        if unix_ms(taken_at) > last_gap and shown.first_reply[id, seq][0] < caught_up:
-            details = id, seq, value, taken_at, fed.get((id, seq))
+        # It is due once the reader has next caught up. A gap excuses it from when it was taken, since a restore
+        # shows a reading from before its gap under a new number.
+        due = bisect.bisect_right(catch_ups, shown.first_reply[id, seq][0])
+        if due < len(catch_ups) and not any(unix_ms(taken_at) <= gap <= catch_ups[due] for gap in gaps):
+            details = id, seq, value, unix_ms(taken_at), fed.get((id, seq))
             verdict.expect("P180", "the feed has every reading that was shown", details[-1] == details[2:4], *details)
