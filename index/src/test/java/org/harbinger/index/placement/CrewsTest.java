@@ -158,6 +158,18 @@ class CrewsTest {
         assertThat(city.rounds - rounds).isLessThanOrEqualTo(2);
     }
 
+    /** A load that is announced finds its shards made, and spread evenly. */
+    @Test
+    void shouldMoveNothingWhileALoadFillsOneDistrictAfterAnother() {
+        ModelCity city = new ModelCity(1, 20, 0, 5);
+        city.load(20 * SENSORS_A_SERVER, false);
+        int copies = city.copies;
+
+        city.refillInOrder(100);
+
+        assertThat(city.copies - copies).isZero();
+    }
+
     private static ModelCity city(int servers, int zones) {
         ModelCity city = new ModelCity(servers, servers, zones, 5);
         city.load(servers * SENSORS_A_SERVER, false);

@@ -158,6 +158,22 @@ final class ModelCity {
                 }
             }
         }
+        round(false); // The balancer waits until it has seen the load end.
+        settle();
+    }
+
+    /** Empties the shards, and fills them again from one side of the city to the other, with a round each second. */
+    void refillInOrder(int seconds) {
+        List<Long> cells = List.copyOf(queriesByCell.keySet());
+        queriesByCell.clear();
+        forgetPlans();
+        for (int second = 0; second < seconds; second++) {
+            round(true);
+            nowNanos += 1_000_000_000;
+            cells.subList(second * cells.size() / seconds, (second + 1) * cells.size() / seconds)
+                    .forEach(cell -> queriesByCell.put(cell, 0.0));
+        }
+        round(true);
         settle();
     }
 
