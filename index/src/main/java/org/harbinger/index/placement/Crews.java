@@ -20,7 +20,8 @@ import org.harbinger.index.metadata.wire.ShardEntry;
  * size. It has as many servers as a group has copies, or a few more where those do not come out even. journal/crews.md has the reasons.
  *
  * <p>Crews are not stored: {@link CrewForming} finds them again from where the groups are. A server that is down stays in its
- * crew, and others stand in for it. Immutable.
+ * crew, and others stand in for it. Who is in which crew depends on the servers' cores and zones, and never on timings, since forming or
+ * dissolving a crew copies what seven servers hold. Timings only set the shares. Immutable.
  */
 final class Crews {
     /** Crews go by the speeds that their servers had, until one has changed by this factor. So noise in the timings moves nothing. */
@@ -31,6 +32,7 @@ final class Crews {
 
     private final Settings settings;
     private final Map<String, String> zones;
+    private final Map<String, Double> sizes = new HashMap<>();
     private final Map<String, Double> speeds = new HashMap<>();
 
     private final VoterPolicy policy;
@@ -46,19 +48,20 @@ final class Crews {
 
     /** Finds the crews that a draft's groups are on, or should be. */
     Crews(PlacementDraft layout) {
-        this(layout, List.of());
+        this(layout, List.of(), new LastingPaces());
     }
 
-    private Crews(PlacementDraft layout, List<List<String>> earlier) {
+    private Crews(PlacementDraft layout, List<List<String>> earlier, LastingPaces paces) {
         this.settings = layout.topology().settings();
         this.zones = zonesOf(layout);
         this.policy = VoterPolicy.withNoneDown(layout.topology());
-        zones.keySet().forEach(server -> speeds.put(server, layout.speedOf(server)));
+        zones.keySet().forEach(server -> sizes.put(server, layout.speeds().sizeOf(server)));
+        sizes.forEach((server, size) -> speeds.put(server, size * paces.of(server)));
         int size = Math.max(policy.votersOf(ANY_SHARD), policy.votersOf(GroupEntry.getDefaultInstance()));
-        this.crews = new CrewForming(layout, List.copyOf(zones.keySet()), size, this::usualCapacityOf).form(earlier);
+        this.crews = new CrewForming(layout, List.copyOf(zones.keySet()), size, crew -> usualCapacityOf(crew, sizes)).form(earlier);
         this.capacities = crews.size() == 1
                 ? new double[] {1}
-                : crews.stream().mapToDouble(this::usualCapacityOf).toArray();
+                : crews.stream().mapToDouble(crew -> usualCapacityOf(crew, speeds)).toArray();
         this.tentative = layout.available().stream()
                 .anyMatch(server -> layout.burdens().groupsOn(server).stream().noneMatch(GroupEntry::hasShard));
         this.newestGroup = newestGroupOf(layout);
@@ -84,16 +87,16 @@ final class Crews {
      *
      * @param atRest whether no group is on its way anywhere, so that the groups show the crews truly
      */
-    Crews suitedTo(PlacementDraft layout, boolean atRest) {
+    Crews suitedTo(PlacementDraft layout, boolean atRest, LastingPaces paces) {
         if (tentative && atRest && newestGroupOf(layout) != newestGroup) {
-            return layout.crews();
+            return new Crews(layout, List.of(), paces);
         }
         boolean suits = settings.equals(layout.topology().settings())
                 && zones.equals(zonesOf(layout))
                 && layout.available().stream()
-                        .mapToDouble(server -> layout.speedOf(server) / speedOf(server))
+                        .mapToDouble(server -> layout.speeds().sizeOf(server) * paces.of(server) / speeds.getOrDefault(server, 1.0))
                         .allMatch(drift -> drift < SPEED_DRIFT && drift > 1 / SPEED_DRIFT);
-        return suits ? this : new Crews(layout, crews);
+        return suits ? this : new Crews(layout, crews, paces);
     }
 
     int count() {
@@ -121,7 +124,7 @@ final class Crews {
 
     /** Empty while so many of the crew's servers are down that the rest cannot hold a group of this size safely. */
     List<Shares.Team> teams(int crew, int copies, PlacementDraft layout) {
-        return sharesOf(crews.get(crew).stream().filter(layout::isAvailable).toList(), copies)
+        return sharesOf(crews.get(crew).stream().filter(layout::isAvailable).toList(), copies, speeds)
                 .teams();
     }
 
@@ -142,20 +145,16 @@ final class Crews {
     }
 
     /** For shards, which are nearly all the weight. It is 0 too if the servers could not hold the directory. */
-    private double usualCapacityOf(List<String> servers) {
+    private double usualCapacityOf(List<String> servers, Map<String, Double> strengths) {
         int copies = policy.votersOf(ANY_SHARD);
         int directoryCopies = policy.votersOf(GroupEntry.getDefaultInstance());
-        return directoryCopies != copies && sharesOf(servers, directoryCopies).capacity() == 0
+        return directoryCopies != copies && sharesOf(servers, directoryCopies, strengths).capacity() == 0
                 ? 0
-                : sharesOf(servers, copies).capacity();
+                : sharesOf(servers, copies, strengths).capacity();
     }
 
-    private Shares sharesOf(List<String> servers, int copies) {
+    private Shares sharesOf(List<String> servers, int copies, Map<String, Double> strengths) {
         return new Shares(
-                servers, server -> zones.getOrDefault(server, ""), this::speedOf, copies, policy.mostInAZone(copies));
-    }
-
-    private double speedOf(String server) {
-        return speeds.getOrDefault(server, 1.0);
+                servers, server -> zones.getOrDefault(server, ""), server -> strengths.getOrDefault(server, 1.0), copies, policy.mostInAZone(copies));
     }
 }

@@ -26,6 +26,7 @@ final class ServerSpeeds {
     private static final double MOST_SLOWNESS = 3;
 
     private final Map<String, Double> speeds = new HashMap<>();
+    private final Map<String, Double> sizes = new HashMap<>();
     private final Map<String, Double> warmths = new HashMap<>();
 
     ServerSpeeds(Collection<Heartbeat> heartbeats, Map<Long, GroupLoad> loads) {
@@ -34,15 +35,30 @@ final class ServerSpeeds {
                     Math.clamp(isWarm(server) ? slowness(server, loads) : 1, 1 / MOST_SLOWNESS, MOST_SLOWNESS);
             double beyondNoise = measured / Math.clamp(measured, 1 / NOISE, NOISE);
             speeds.put(server.getServer(), Math.max(1, server.getCores()) / beyondNoise);
+            sizes.put(server.getServer(), (double) Math.max(1, server.getCores()));
             warmths.put(server.getServer(), Math.min(1, server.getUptimeS() / SLOW_START_SECONDS));
         }
-        double average =
-                speeds.values().stream().mapToDouble(speed -> speed).average().orElse(1);
-        speeds.replaceAll((_, speed) -> speed / average);
+        divideByAverage(speeds);
+        divideByAverage(sizes);
+    }
+
+    private static void divideByAverage(Map<String, Double> values) {
+        double average = values.values().stream().mapToDouble(value -> value).average().orElse(1);
+        values.replaceAll((_, value) -> value / average);
     }
 
     double of(String server) {
         return speeds.getOrDefault(server, 1.0);
+    }
+
+    /** The factor of its speed that comes from the number of its cores. */
+    double sizeOf(String server) {
+        return sizes.getOrDefault(server, 1.0);
+    }
+
+    /** The other factor, which is measured. */
+    double paceOf(String server) {
+        return of(server) / sizeOf(server);
     }
 
     /** The part of its speed that a server can be trusted with while its code is being compiled. */

@@ -66,11 +66,22 @@ class PlacementPlannerTest {
     }
 
     @Test
-    void shouldGiveFewerReplicasToAServerThatTakesLongerOverTheSameQueries() {
+    void shouldGiveFewerReplicasToTheCrewOfAServerThatKeepsTakingLongerOverTheSameQueries() {
         slowness.put("s0", 2.0);
-        run(60);
+        run(3_600);
 
-        assertThat(replicasOn("s0")).isBetween(33L, 42L);
+        assertThat(replicasOn("s0")).isBetween(42L, 50L).isEqualTo(replicasOn("s1"));
+    }
+
+    @Test
+    void shouldMoveNothingWhileServersTakeTurnsToBeSlowForTwoMinutes() {
+        for (int spell = 0; spell < 12; spell++) {
+            slowness.clear();
+            slowness.put("s" + spell % SERVERS, 3.0);
+            run(120);
+        }
+
+        assertThat(moves).isEmpty();
     }
 
     @Test
