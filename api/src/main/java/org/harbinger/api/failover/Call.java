@@ -25,8 +25,6 @@ import org.jspecify.annotations.Nullable;
  */
 public abstract class Call<T, L extends Link> {
     private static final long OVERDUE_NANOS = 1_000_000_000;
-    /** However long a request may wait, its server is expected to show life after this. */
-    private static final long LONGEST_QUIET_NANOS = 200_000_000;
 
     private static final long FIRST_PAUSE_NANOS = 100_000_000;
     private static final long LONGEST_PAUSE_NANOS = 1_000_000_000;
@@ -141,7 +139,7 @@ public abstract class Call<T, L extends Link> {
     private boolean expectLife(long nowNanos) {
         boolean allDown = true;
         for (Attempt attempt : attempts) {
-            attempt.link.expectLifeFrom(attempt.sentNanos + Math.min(terms.waitNanos, LONGEST_QUIET_NANOS), nowNanos);
+            attempt.link.expectLife(attempt.sentNanos, terms.waitNanos, nowNanos);
             allDown &= attempt.link.isDown();
         }
         return allDown;
