@@ -116,3 +116,6 @@ On 20 machines with a million sensors each, warm for five minutes: is a server's
 If not, what part of its packets leaves its crew, and are those parts, counts, relays or pings? One machine cannot say, since at this size it has neither the cores nor a region in which few queries cross.
 
 The next thing to try is fewer leaders in a crew. Packets fall in proportion, so two leaders of five would send 60% fewer, at the price of uneven servers and a larger failover.
+
+[The region on 20 machines](region.md) has the answer. Its first run left a second question. What do seldom pings, partners for relays, waiting for an entry in place of a round, and a pause between writes each gain,
+where every packet costs CPU and a round trip takes milliseconds? Loopback has neither cost.
