@@ -3,7 +3,6 @@ package org.harbinger.index.search;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -18,15 +17,11 @@ import org.harbinger.index.calls.Service;
 import org.harbinger.index.metadata.Topology;
 import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.Loop;
-import org.jspecify.annotations.Nullable;
 
 /** The other servers, as each of this one's query loops has found them. Thread-safe. */
 final class PeerLinks {
     /** A link gives up on a ping before this, unless its loop has no more calls. */
     private static final Duration PING_TIMEOUT = Duration.ofSeconds(3);
-
-    /** A partner is falling behind once a loop has so many calls open there that may not wait for sensors. */
-    private static final int MOST_PROMPT_CALLS = 4;
 
     private final Rpc rpc;
     private final Clock clock;
@@ -59,8 +54,6 @@ final class PeerLinks {
         private final Map<String, PeerLink> links = new HashMap<>();
         private final Latency nearbyQueries = new Latency(40_000_000);
         private final Latency wideQueries = new Latency(250_000_000);
-        private Partners partners = new Partners(rpc.self(), List.of());
-        private long partnersVersion;
 
         private View(Loop loop) {
             this.loop = loop;
@@ -76,17 +69,6 @@ final class PeerLinks {
             return query.area().hasDistances() ? nearbyQueries : wideQueries;
         }
 
-        /** The holder that this server keeps to, as long as that one keeps up. */
-        @Nullable PeerLink partnerAmong(List<String> holders) {
-            Topology metadata = topology.get();
-            if (partnersVersion != metadata.version()) {
-                partners = new Partners(rpc.self(), metadata.serverNames());
-                partnersVersion = metadata.version();
-            }
-            PeerLink partner = linkTo(partners.among(holders, caller.random().nextDouble()));
-            return partner.promptCalls < MOST_PROMPT_CALLS ? partner : null;
-        }
-
         PeerLink linkTo(String server) {
             return links.computeIfAbsent(server, _ -> new PeerLink(this, server));
         }
@@ -95,7 +77,6 @@ final class PeerLinks {
     final class PeerLink extends Link {
         private final Loop loop;
         private final String server;
-        private int promptCalls;
 
         private PeerLink(View view, String server) {
             super(view.caller, USUAL_TIMEOUT_NANOS);
@@ -105,10 +86,6 @@ final class PeerLinks {
 
         String server() {
             return server;
-        }
-
-        void countPromptCalls(int more) {
-            promptCalls += more;
         }
 
         @Override

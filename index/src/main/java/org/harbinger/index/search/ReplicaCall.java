@@ -26,7 +26,6 @@ abstract class ReplicaCall<T> extends Call<T, PeerLinks.PeerLink> {
     private final Rpc rpc;
     private final Service service;
     private final Duration timeout;
-    private final boolean prompt;
     private final List<PeerLinks.PeerLink> links;
     private PeerLinks.@Nullable PeerLink preferred;
 
@@ -47,7 +46,6 @@ abstract class ReplicaCall<T> extends Call<T, PeerLinks.PeerLink> {
         this.job = job;
         this.rpc = peers.rpc();
         this.service = service;
-        this.prompt = waitMillis == 0;
         this.timeout = Duration.ofMillis(2 * (waitMillis + deadlineMillis));
         this.links = new ArrayList<>(members.size());
         for (String server : members) {
@@ -55,13 +53,13 @@ abstract class ReplicaCall<T> extends Call<T, PeerLinks.PeerLink> {
                 links.add(view.linkTo(server));
             }
         }
-        // After this server's partner comes the least busy, so a place in great demand is spread over all its holders.
-        // But a city-wide count keeps to one replica of each shard, or all five would forecast every sensor, and its gatherer would connect to every
+        // The least busy comes first, so a place in great demand is spread over all its holders. But a city-wide count
+        // keeps to
+        // one replica of each shard, or all five would forecast every sensor, and its gatherer would connect to every
         // server.
         if (service != Service.PART || !Coordinator.isSharedCount(query)) {
             Collections.shuffle(links, view.caller().random());
-            PeerLinks.PeerLink partner = links.isEmpty() || links.size() < members.size() ? null : view.partnerAmong(members);
-            links.sort(Comparator.comparingInt(link -> link.equals(partner) ? -1 : link.underWay()));
+            links.sort(Comparator.comparingInt(Link::underWay));
         }
         links.sort(Comparator.comparing(peers::isStarved));
     }
@@ -95,9 +93,7 @@ abstract class ReplicaCall<T> extends Call<T, PeerLinks.PeerLink> {
         ByteString message = message(attempt);
         CompletableFuture<ByteString> call = MessageCharges.sending(
                 message, job, () -> rpc.call(attempt.link().server(), service.number(), message, timeout));
-        attempt.link().countPromptCalls(prompt ? 1 : 0);
         Futures.continueOn(job.loop(), call.thenApply(this::keep), result, (reply, failure) -> {
-            attempt.link().countPromptCalls(prompt ? -1 : 0);
             if (failure == null) {
                 attempt.link().heard();
                 if (!result.isDone()) {
