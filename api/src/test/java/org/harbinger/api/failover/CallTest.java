@@ -81,6 +81,19 @@ class CallTest {
     }
 
     @Test
+    void aCallThatWaitsForSensorsPingsSeldomAndStillLeavesASilentServer() {
+        Server first = servers.get(0);
+        first.replyMillis = 900;
+        waitMillis = 1_000;
+        offer(1);
+        assertThat(first.pinged).isBetween(3, 5);
+
+        first.silent = true;
+        offer(1);
+        assertThat(tookMillis.getLast()).isLessThan(300);
+    }
+
+    @Test
     void aSilentServerIsLeftUntilItIsHeardAgain() {
         Server paused = servers.get(0);
         offer(5_000);
@@ -177,6 +190,7 @@ class CallTest {
         boolean silent;
         boolean whole = true;
         int asked;
+        int pinged;
 
         Server() {
             super(caller, USUAL_TIMEOUT_NANOS);
@@ -193,6 +207,7 @@ class CallTest {
 
         @Override
         protected Runnable ping() {
+            pinged++;
             answerIn(1, () -> pingEnded(true));
             return () -> {};
         }
