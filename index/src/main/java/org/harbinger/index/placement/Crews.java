@@ -58,10 +58,13 @@ final class Crews {
         zones.keySet().forEach(server -> sizes.put(server, layout.speeds().sizeOf(server)));
         sizes.forEach((server, size) -> speeds.put(server, size * paces.of(server)));
         int size = Math.max(policy.votersOf(ANY_SHARD), policy.votersOf(GroupEntry.getDefaultInstance()));
-        this.crews = new CrewForming(layout, List.copyOf(zones.keySet()), size, crew -> usualCapacityOf(crew, sizes)).form(earlier);
+        this.crews = new CrewForming(layout, List.copyOf(zones.keySet()), size, crew -> usualCapacityOf(crew, sizes))
+                .form(earlier);
         this.capacities = crews.size() == 1
                 ? new double[] {1}
-                : crews.stream().mapToDouble(crew -> usualCapacityOf(crew, speeds)).toArray();
+                : crews.stream()
+                        .mapToDouble(crew -> usualCapacityOf(crew, speeds))
+                        .toArray();
         this.tentative = layout.available().stream()
                 .anyMatch(server -> layout.burdens().groupsOn(server).stream().noneMatch(GroupEntry::hasShard));
         this.newestGroup = newestGroupOf(layout);
@@ -94,7 +97,8 @@ final class Crews {
         boolean suits = settings.equals(layout.topology().settings())
                 && zones.equals(zonesOf(layout))
                 && layout.available().stream()
-                        .mapToDouble(server -> layout.speeds().sizeOf(server) * paces.of(server) / speeds.getOrDefault(server, 1.0))
+                        .mapToDouble(server ->
+                                layout.speeds().sizeOf(server) * paces.of(server) / speeds.getOrDefault(server, 1.0))
                         .allMatch(drift -> drift < SPEED_DRIFT && drift > 1 / SPEED_DRIFT);
         return suits ? this : new Crews(layout, crews, paces);
     }
@@ -148,13 +152,18 @@ final class Crews {
     private double usualCapacityOf(List<String> servers, Map<String, Double> strengths) {
         int copies = policy.votersOf(ANY_SHARD);
         int directoryCopies = policy.votersOf(GroupEntry.getDefaultInstance());
-        return directoryCopies != copies && sharesOf(servers, directoryCopies, strengths).capacity() == 0
+        return directoryCopies != copies
+                        && sharesOf(servers, directoryCopies, strengths).capacity() == 0
                 ? 0
                 : sharesOf(servers, copies, strengths).capacity();
     }
 
     private Shares sharesOf(List<String> servers, int copies, Map<String, Double> strengths) {
         return new Shares(
-                servers, server -> zones.getOrDefault(server, ""), server -> strengths.getOrDefault(server, 1.0), copies, policy.mostInAZone(copies));
+                servers,
+                server -> zones.getOrDefault(server, ""),
+                server -> strengths.getOrDefault(server, 1.0),
+                copies,
+                policy.mostInAZone(copies));
     }
 }

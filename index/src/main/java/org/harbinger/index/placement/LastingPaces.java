@@ -24,7 +24,8 @@ final class LastingPaces {
         logarithms.keySet().removeIf(server -> layout.topology().server(server) == null);
         for (String server : layout.available()) {
             double old = logarithms.getOrDefault(server, 0.0);
-            logarithms.put(server, old + weight * (StrictMath.log(layout.speeds().paceOf(server)) - old));
+            logarithms.put(
+                    server, old + weight * (StrictMath.log(layout.speeds().paceOf(server)) - old));
         }
     }
 

@@ -43,7 +43,8 @@ final class ServerSpeeds {
     }
 
     private static void divideByAverage(Map<String, Double> values) {
-        double average = values.values().stream().mapToDouble(value -> value).average().orElse(1);
+        double average =
+                values.values().stream().mapToDouble(value -> value).average().orElse(1);
         values.replaceAll((_, value) -> value / average);
     }
 
