@@ -14,3 +14,9 @@ Reading for the same mistake found four more places. They are changed too, but h
 - Requests for chunks of snapshots could queue without a bound.
 
 **Test.** `BadDiskTest`, and `StoppedDiskTest.eachServerKnowsWhetherItsDiskIsTheOnlyFullOne`.
+
+**A search with no reply, traced.** On crowded cores the script once reported no reply to its search, in one run of four. It prints "NO REPLY in 60 s" for any failure of the connection, so that need not have been a hang.
+We repeated it with the error shown, and then stopped the server for 0.3 s at a time while it answered that listing. Of 131 searches, 5 were reset within 2.1 s, and none hung.
+
+The listing has verified rows, and the script's app keeps some of them about to expire. If the server loses its CPU after it has made the last piece and before the socket has taken all of it, a row runs out, and [the guard of promise 1](steady-reader-is-reset.md) resets the connection.
+We did not log that cause for each reset, and the original run left no record, so this is the likely cause and not a proved one. The hung disk has no part in it. Our clients repeat such a search elsewhere. We changed nothing, since the label cannot be taken back once a part of the piece has left.
