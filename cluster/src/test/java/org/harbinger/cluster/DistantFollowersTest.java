@@ -43,7 +43,8 @@ class DistantFollowersTest {
         cluster.simulation.runFor(Duration.ofSeconds(2));
 
         assertThat(tookMillis).hasSize(500);
-        assertThat(cluster.names).allMatch(name -> cluster.replica(name, GROUP).appliedIndex() == leader.appliedIndex());
+        assertThat(cluster.names)
+                .allMatch(name -> cluster.replica(name, GROUP).appliedIndex() == leader.appliedIndex());
     }
 
     private void write(Group leader, int times) {

@@ -125,6 +125,8 @@ public final class Reporter {
         }
         if (SplitPolicy.wantsSplit(heartbeat, metadata.topology())) {
             loop.schedule(URGENT_PERIOD_NANOS, this::beat);
+        } else if (starvation.isWorsening()) {
+            loop.schedule(2 * URGENT_PERIOD_NANOS, this::beat);
         } else if (HeapBudget.isNearlyFull(heartbeat.getHeapShare(), heapBytes)) {
             watchHeap(heartbeat, PERIOD_NANOS);
         } else {

@@ -18,6 +18,7 @@ import org.slf4j.LoggerFactory;
 final class Starvation {
     private static final Logger LOG = LoggerFactory.getLogger(Starvation.class);
     private static final double STARVED_SECONDS = 2;
+    private static final double NOTABLE_RISE = 0.02;
     private static final double USED_SECONDS = 4;
     private static final double USUAL_SECONDS = 30;
 
@@ -35,6 +36,7 @@ final class Starvation {
     private Rate usualNanos;
     private double neededCores;
     private long exercisedAtNanos;
+    private boolean worsening;
     private volatile boolean spared;
 
     Starvation(Host host, String self, Replicas replicas) {
@@ -53,14 +55,22 @@ final class Starvation {
         return spared;
     }
 
+    /** Whether the next report may well be the one that gets this server listed, and so should come soon. */
+    boolean isWorsening() {
+        return worsening;
+    }
+
     /** Call it for each report. */
     void measure(Heartbeat.Builder report) {
         long nowNanos = host.clock().monotonicNanos();
         CpuTimes cpu = host.cpuTimes();
+        double shareBefore = starvedNanos.perSecond() / 1e9;
         starvedNanos = starvedNanos.at(cpu.starvedNanos(), nowNanos);
+        double share = starvedNanos.perSecond() / 1e9;
+        worsening = !spared && share > shareBefore + NOTABLE_RISE && shareBefore < Stragglers.STARVED_SHARE;
         usedNanos = usedNanos.at(cpu.usedNanos(), nowNanos);
         usualNanos = usualNanos.at(cpu.usedNanos(), nowNanos);
-        report.setStarvedShare((float) (starvedNanos.perSecond() / 1e9));
+        report.setStarvedShare((float) share);
         // An exercise is no work that another server would have to take.
         report.setUsedCores(spared ? 0 : (float) (usedNanos.perSecond() / 1e9));
         if (spared && nowNanos - exercisedAtNanos >= EXERCISE_PERIOD_NANOS) {

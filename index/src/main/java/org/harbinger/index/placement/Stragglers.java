@@ -22,7 +22,7 @@ import org.harbinger.runtime.Clock;
  * that work. One with a slow disk only gives up its leads, since no commit waits for it. See journal/slow-servers.md. For one thread.
  */
 public final class Stragglers {
-    private static final double STARVED_SHARE = 0.2;
+    static final double STARVED_SHARE = 0.2;
     private static final double SLOW_SYNC_MILLIS = 5;
     private static final double TIMES_WORSE = 4;
 
