@@ -82,7 +82,7 @@ final class StormBudget {
 
     private void survey(double seconds) {
         int slots = table.slots();
-        int sample = Math.min(slots, MOST_SURVEYED);
+        int sample = Math.min(slots, (int) (MOST_SURVEYED * ShardSize.of(table)));
         for (int left = (int) Math.ceil(sample * seconds / SURVEY_SECONDS); left > 0; left--) {
             cursor = (int) ((cursor + STRIDE) % slots);
             if (table.isLive(cursor)) {
