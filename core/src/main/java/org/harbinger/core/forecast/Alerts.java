@@ -28,7 +28,7 @@ public final class Alerts {
     /** For this long after an alert or a turn of its own, a district takes further alerts for the same front. */
     private static final long SAME_FRONT_MILLIS = 300_000;
     /** In neighbours' reads: enough for a read at the ordinary price, and not where reads are scarce. */
-    private static final float WORTH = 8;
+    static final float WORTH = 8;
 
     /** A few readings show whether levels have moved. Two states take dozens in each district, which a mere alert does not repay. */
     private final boolean heeded;

@@ -26,6 +26,8 @@ final class ChangepointHypotheses {
     private static final float PROVING_SECONDS = 30;
     /** A neighbour's move comes about this much later here, if it comes. */
     private static final float NEWS_SECONDS = 60;
+    /** Or this much, if its front is swift. */
+    private static final float SWIFT_NEWS_SECONDS = 8;
 
     /** A hypothesis is young until its last turn is this old. Young ones have places of their own, to prove themselves in. */
     static final long YOUNG_MILLIS = 120_000;
@@ -36,6 +38,7 @@ final class ChangepointHypotheses {
     private static final int MOST_YOUNG = 6;
     private static final int MOST_OLD = 2;
     private static final float LEAST_WEIGHT = 1e-6f;
+    private static final float LEAST_QUESTIONED = 0.01f;
     /** Too little to show in a forecast, and enough for a few readings to bring a move back. */
     private static final float RETRACTED_WEIGHT = 1e-4f;
 
@@ -126,7 +129,8 @@ final class ChangepointHypotheses {
         if (news != null) {
             addNews(
                     news.startingAt(startMillis),
-                    newsChanceAt(nowMillis) * Math.min(1, seconds / NEWS_SECONDS),
+                    newsChanceAt(nowMillis) * Math.min(1, seconds / NEWS_SECONDS)
+ + (rules.expectsSwiftFronts() ? swiftChance(nowMillis, seconds) : 0),
                     sensor.isLetGo(rules));
         }
         for (ChangepointHypothesis hypothesis : beam) {
@@ -182,6 +186,27 @@ final class ChangepointHypotheses {
         ChangepointHypothesis best = best();
         float undo = best.level(nowMillis) == 0 ? 0 : 1 / undoSeconds(best, nowMillis);
         return surprisesPerSecond(best, nowMillis, clarity) + undo + newsChanceAt(nowMillis) / NEWS_SECONDS;
+    }
+
+    /** The chance that a swift front has brought the news here within the last so many seconds. */
+    private float swiftChance(long nowMillis, float seconds) {
+        float waited = Math.abs(nowMillis - newsMillis) / 1000f;
+        float awaitedThen = 1 / (1 + Math.max(0, waited - seconds) / SWIFT_NEWS_SECONDS);
+        return newsChance * (awaitedThen - 1 / (1 + waited / SWIFT_NEWS_SECONDS));
+    }
+
+    /** The step that its next readings would test: a young one, the way back, or one that it has heard of. 0 if there is none. */
+    float stepInQuestion(long nowMillis) {
+        for (ChangepointHypothesis hypothesis : beam) {
+            if (hypothesis.weight > LEAST_QUESTIONED && hypothesis.turnMillis() > nowMillis - YOUNG_MILLIS) {
+                return hypothesis.lastMade().isStep() ? hypothesis.lastMade().size() : 0;
+            }
+        }
+        float level = best().level(nowMillis);
+        if (level != 0) {
+            return -level;
+        }
+        return news != null && news.isStep() && newsChanceAt(nowMillis) > LEAST_QUESTIONED ? news.size() : 0;
     }
 
     private float newsChanceAt(long nowMillis) {

@@ -60,6 +60,11 @@ public enum LearningRules {
         return this == CURRENT;
     }
 
+    /** Whether a turn is told as soon as it is confirmed, and those who hear of it allow for a swift front. */
+    boolean expectsSwiftFronts() {
+        return this == CURRENT;
+    }
+
     /** Whether moves that cancel out say nothing of how far a sensor follows the next. */
     boolean dropsUndoneMoves() {
         return this == CURRENT;

@@ -175,7 +175,12 @@ final class LevelShiftResponse extends ShiftResponse {
 
     @Override
     float shareMoved(ChangepointHypothesis hypothesis) {
-        return hypothesis.confirmations() < CONFIRMATIONS ? 0 : hypothesis.share();
+        // Once a turn is confirmed, a quiet district may not be read again until the front is far away.
+        boolean confirmed = hypothesis.confirmations() >= CONFIRMATIONS
+                || (rules.expectsSwiftFronts()
+                        && !hypothesis.isCalm()
+                        && hypothesis.corroboration.hasEnoughAnywhere(hypothesis.turnMillis()));
+        return confirmed ? hypothesis.share() : 0;
     }
 
     @Override

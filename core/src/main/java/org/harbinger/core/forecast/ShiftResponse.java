@@ -17,7 +17,7 @@ abstract sealed class ShiftResponse permits StateShiftResponse, LevelShiftRespon
     /** Stands for a capacity of the most that the sensor has been seen to hold. */
     static final int FULL_AT_RECORD = -1;
 
-    /** Neighbours hear of a turn once this many readings have borne it out. */
+    /** Neighbours hear of a turn once this many readings have borne it out, or once a level's has its {@link Corroboration}. */
     static final float CONFIRMATIONS = 5;
 
     /**

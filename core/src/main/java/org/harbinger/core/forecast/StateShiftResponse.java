@@ -5,6 +5,9 @@ package org.harbinger.core.forecast;
  * more, and as it shrinks it lets the last that it took go back to their own lives.
  */
 final class StateShiftResponse extends ShiftResponse {
+    /** See {@link #clarity}. */
+    static final float CLARITY = 0.1f;
+
     /** A share that nothing is known of is taken to be about this, give or take half. */
     private static final float USUAL_SHARE = 0.4f;
 
@@ -76,7 +79,7 @@ final class StateShiftResponse extends ShiftResponse {
 
     @Override
     float clarity() {
-        return 0.1f;
+        return CLARITY;
     }
 
     @Override
