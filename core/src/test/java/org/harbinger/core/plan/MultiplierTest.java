@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.DoubleRange;
@@ -128,6 +129,33 @@ class MultiplierTest {
             tally.add(Figure.POLLER_COUNT_ERROR, 120 * 0.002);
             weight.step(tally, 120, 121);
         }
+    }
+
+    @Test
+    void whileReadsWaitABoostNeverRisesAndAfterAWhileMayFall() {
+        Multiplier boost = new Multiplier(Constraint.HOURLY_MISSED, Family.CONTINUOUS);
+        hold(boost, 600, 1.6 * ALLOWED);
+        double before = boost.value();
+        assertThat(before).isGreaterThan(1.5).isLessThan(9);
+
+        IntStream.range(0, 50).forEach(_ -> boost.hold(missing(0), 5, 121));
+        assertThat(boost.value()).isEqualTo(before);
+        IntStream.range(0, 200).forEach(_ -> boost.hold(missing(0.5), 5, 121));
+        assertThat(boost.value()).isEqualTo(before);
+        IntStream.range(0, 200).forEach(_ -> boost.hold(missing(0), 5, 121));
+        assertThat(boost.value()).isLessThan(1);
+    }
+
+    @Test
+    void anHoursBoostFadesWhileNoAnswersSteerIt() {
+        Multiplier boost = new Multiplier(Constraint.HOURLY_MISSED, Family.CONTINUOUS);
+        hold(boost, 3600, 0.5);
+        assertThat(boost.value()).isGreaterThan(9);
+
+        IntStream.range(0, 120).forEach(_ -> boost.step(new Tally(), 5, 121));
+        assertThat(boost.value()).isGreaterThan(9);
+        IntStream.range(0, 240).forEach(_ -> boost.step(new Tally(), 5, 121));
+        assertThat(boost.value()).isLessThan(1);
     }
 
     /** Returns the share missed under a boost, where {@code unboosted} would be without it. */
