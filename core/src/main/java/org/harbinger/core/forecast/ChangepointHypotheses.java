@@ -127,10 +127,12 @@ final class ChangepointHypotheses {
             news = null;
         }
         if (news != null) {
+            // Readings of two states take too long to refute a front that has not come.
+            boolean swift = rules.expectsSwiftFronts() && sensor instanceof LevelShiftResponse;
             addNews(
                     news.startingAt(startMillis),
                     newsChanceAt(nowMillis) * Math.min(1, seconds / NEWS_SECONDS)
- + (rules.expectsSwiftFronts() ? swiftChance(nowMillis, seconds) : 0),
+ + (swift ? swiftChance(nowMillis, seconds) : 0),
                     sensor.isLetGo(rules));
         }
         for (ChangepointHypothesis hypothesis : beam) {
