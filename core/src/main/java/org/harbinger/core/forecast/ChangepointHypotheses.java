@@ -132,7 +132,7 @@ final class ChangepointHypotheses {
             addNews(
                     news.startingAt(startMillis),
                     newsChanceAt(nowMillis) * Math.min(1, seconds / NEWS_SECONDS)
- + (swift ? swiftChance(nowMillis, seconds) : 0),
+                            + (swift ? swiftChance(nowMillis, seconds) : 0),
                     sensor.isLetGo(rules));
         }
         for (ChangepointHypothesis hypothesis : beam) {

@@ -5,6 +5,7 @@ import static org.harbinger.core.forecast.Town.MINUTE;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.DoublePredicate;
 import java.util.stream.IntStream;
 import org.harbinger.api.Kind;
 import org.junit.jupiter.api.Test;
@@ -65,22 +66,27 @@ class LookoutTest {
     }
 
     @Test
-    void whileBaysMayBeFillingTheFreeOnesAreRead() {
-        Town town = new Town(Kind.PARKING_BAY, SIZE);
+    void whileDocksMayBeEmptyingThoseWithBikesAreRead() {
+        Town town = new Town(Kind.BIKE_DOCK, SIZE);
         town.loadHistory(1);
         town.run(5 * MINUTE, 3);
         town.now += 2 * MINUTE;
-        town.weather = (_, _) -> 0;
+        town.weather = (_, calm) -> Math.max(0, calm - 12);
         IntStream.range(0, 200)
-                .filter(slot -> town.forecaster.lastValue(slot) == 1)
-                .limit(6)
+                .filter(slot -> town.table.lat(slot) < 45.008 && town.forecaster.lastValue(slot) > 15)
+                .limit(4)
                 .forEach(slot -> readInAMoment(town, slot));
 
-        List<Integer> sentinels = worthARead(town, 0, SIZE);
+        assertThat(meanWorth(town, bikes -> bikes > 15)).isGreaterThan(4);
+        assertThat(meanWorth(town, bikes -> bikes < 5)).isLessThan(meanWorth(town, bikes -> bikes > 15) / 3);
+    }
 
-        assertThat(sentinels).isNotEmpty();
-        assertThat(sentinels.stream().filter(slot -> town.forecaster.lastValue(slot) == 0))
-                .hasSizeLessThan(sentinels.size() / 3);
+    private static double meanWorth(Town town, DoublePredicate lastValue) {
+        return IntStream.range(0, SIZE / 4)
+                .filter(slot -> lastValue.test(town.forecaster.lastValue(slot)))
+                .mapToDouble(slot -> town.forecaster.sharedWorth(slot, town.now))
+                .average()
+                .orElseThrow();
     }
 
     private static Town townWhereThreeGaugesRose() {
