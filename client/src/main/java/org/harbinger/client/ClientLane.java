@@ -183,16 +183,6 @@ final class ClientLane {
     ServerLink pick(List<ServerLink> excluded, Holders.@Nullable Place place, long nowNanos) {
         int[] holding = holders.of(place);
         List<ServerLink> far = farAmong(holding, excluded, nowNanos);
-        if (far.isEmpty() && org.harbinger.api.Exp.off(1) && excluded.isEmpty()) {
-            int favourite = holders.favourite(place, holding, nowNanos);
-            int sum = 0;
-            for (int holder : holding) {
-                sum += links.get(holder).underWay();
-            }
-            if (favourite >= 0 && isOpen(links.get(favourite), excluded, 3 * sum / (2 * holding.length) + 4, nowNanos)) {
-                return links.get(favourite);
-            }
-        }
         if (far.isEmpty()) {
             return pick(excluded, holding, links.size(), nowNanos);
         }

@@ -89,7 +89,6 @@ final class Holders {
                 .map(byOrigin::get)
                 .filter(Objects::nonNull)
                 .mapToInt(Integer::intValue)
-                .sorted()
                 .toArray();
         byPlace.put(place, holders);
         for (int size = 1; size <= regionSizes(place); size++) {
@@ -98,21 +97,6 @@ final class Holders {
         while (byPlace.size() > MOST_PLACES) {
             byPlace.remove(byPlace.keySet().iterator().next());
         }
-    }
-
-    private final long[] askedNanos = new long[4096];
-
-    /** The holder that all clients favour for a place that is seldom asked about, or -1. */
-    int favourite(@Nullable Place place, int[] holding, long nowNanos) {
-        if (place == null || place.isEverywhere() || holding.length < 2) {
-            return -1;
-        }
-        Place district = new Place(place.kind(), place.row() >> 3, place.column() >> 3);
-        long hash = (((long) district.row() * 40_009 + district.column()) * 31 + district.kind().hashCode()) * 0x9E3779B97F4A7C15L;
-        int slot = (int) (hash >>> 52);
-        boolean busy = nowNanos - askedNanos[slot] < 100_000_000;
-        askedNanos[slot] = nowNanos;
-        return busy ? -1 : holding[(int) (((hash >>> 24) & 0xffffff) % holding.length)];
     }
 
     private static int regionSizes(Place place) {

@@ -62,7 +62,6 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Peer {
 
     private final Runnable flush = this::flush;
     private boolean ownDrainDue;
-    private long lastDataNanos;
     private Cancellable lateDrain = () -> {};
     private @Nullable Channel channel;
     private volatile boolean usedByOtherThreads;
@@ -246,16 +245,7 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Peer {
     }
 
     private void drain() {
-        if (Exp.off(8) && !waiting.isEmpty() && peer != null && System.nanoTime() - lastDataNanos < 3_000_000) {
-            drainDue.set(true);
-            lateDrain.cancel();
-            lateDrain = loop.schedule(1_500_000, this::drain);
-        } else {
-            drainDue.set(false);
-        }
-        if (!waiting.isEmpty()) {
-            lastDataNanos = System.nanoTime();
-        }
+        drainDue.set(false);
         writeWaiting();
     }
 
