@@ -120,3 +120,4 @@ The next thing to try is fewer leaders in a crew. Packets fall in proportion, so
 [The region on 20 machines](region.md) has the answer. Its first run left a second question. What do seldom pings, partners for relays, waiting for an entry in place of a round, and a pause between writes each gain,
 where every packet costs CPU and a round trip takes milliseconds? Loopback has neither cost.
 The second run left a third: the tunnel takes a core of each four-core machine, so what do servers do that have four cores to themselves? And does sending each quiet district to one holder save forecasts?
+The last runs ask whether the merged code keeps the promises through `region-faults` at those rates, and how 20 servers compare with five that hold as much each.
