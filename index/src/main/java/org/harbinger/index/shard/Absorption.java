@@ -165,8 +165,8 @@ final class Absorption {
         }
         Misdating.catchUp(state, slot, command.getDonorSteps().getAtMs());
         // A restore passes over a sealed donor, and will find that this shard has its floor already.
-        if (sensor.getCarried().getLastSeq() < state.time.getSeqFloor()) {
-            LostLedgers.distrust(state, slot, state.time.getSeqFloor(), true, true);
+        if (sensor.getCarried().getLastSeq() < state.time.getRestoredSeqFloor()) {
+            LostLedgers.distrust(state, slot, state.time.getRestoredSeqFloor(), true, true);
         }
     }
 
@@ -189,7 +189,7 @@ final class Absorption {
                 .forEach(mover -> before.movers().adopt(mover, nowNanos));
         donor.getPartingsList().stream()
                 .filter(left -> table.slotOf(left.getId()) == SensorTable.NO_SLOT)
-                .forEach(state.partings::keep);
+                .forEach(state.partings::keepIfNewer);
         state.time = state.time.toBuilder()
                 .setLeastMetadataVersion(Math.max(
                         state.time.getLeastMetadataVersion(), donor.getTime().getLeastMetadataVersion()))

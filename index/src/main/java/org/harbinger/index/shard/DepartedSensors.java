@@ -27,6 +27,14 @@ final class DepartedSensors {
         }
     }
 
+    /** For one that left another shard, perhaps before it left this. */
+    void keepIfNewer(Registration left) {
+        Registration own = byId.get(left.getId());
+        if (own == null || own.getVersion() < left.getVersion()) {
+            keep(left);
+        }
+    }
+
     void forget(String id) {
         Registration old = byId.remove(id);
         bytes -= old == null ? 0 : old.getSerializedSize();

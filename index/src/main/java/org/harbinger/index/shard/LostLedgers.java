@@ -55,6 +55,9 @@ public final class LostLedgers {
                     : outOfServiceBounds(state.table, command.getRestoredAtMs());
             distrustAll(state, floor, command.getKeepsReadings(), command.getKeepsMoveDates());
             outOfService.forEach(state.table::setOutOfServiceTime);
+            if (!state.hasArms()) {
+                state.time = state.time.toBuilder().setRestoredSeqFloor(floor).build();
+            }
             if (command.getFollowsAnotherCluster()) {
                 liveSlots(state).forEach(slot -> OldRules.followAnotherCluster(state, slot));
             }

@@ -9,9 +9,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Query;
+import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.geo.Cells;
 import org.harbinger.index.Merges;
@@ -24,6 +26,8 @@ import org.harbinger.index.metadata.wire.GroupEntry;
 import org.harbinger.index.placement.Split;
 import org.harbinger.index.shard.wire.Absorb;
 import org.harbinger.index.shard.wire.Command;
+import org.harbinger.index.shard.wire.Hold;
+import org.harbinger.index.shard.wire.Recover;
 import org.harbinger.index.shard.wire.StateHeader;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -139,6 +143,41 @@ class MergeTest {
                         && shard.info().getToCell() == shard.info().getWritableToCell());
     }
 
+    /** A restore passes over a sealed donor, and may have been at the lower shard before its rows came. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5, 10, 20, 40, 500})
+    void shouldRaiseTheDonorsNumbersIfARestoreBeginsMeanwhile(int mergingMillis) {
+        List<Sensor> sensors = twoShards();
+        sensors.forEach(cluster::demand);
+        cluster.await(cluster.admin().markRestore(true));
+        cluster.sim.network().limitUplinks(1_000_000);
+        cluster.admin().beginMerge(shards().getLast().group());
+        cluster.sim.runFor(Duration.ofMillis(mergingMillis));
+
+        cluster.await(cluster.admin().beginRestore(5));
+        cluster.runSeconds(3);
+
+        assertThat(shards()).hasSize(1);
+        assertThat(seqs())
+                .hasSameSizeAs(sensors)
+                .allMatch(seq -> seq >= cluster.node().topology().cluster().getSeqFloor());
+    }
+
+    @Test
+    void shouldRenumberNoReadingForARecoveryThatForcedOnlyTheLowerShard() {
+        List<Sensor> sensors = twoShards();
+        sensors.subList(20, 40).forEach(cluster::demand);
+        Recover.Builder step = Recover.newBuilder().setVersionFloor(1);
+        submitToLower(Command.newBuilder()
+                .setRecover(step.clone().setHold(Hold.newBuilder().setSeqFloor(1L << 50))));
+        submitToLower(Command.newBuilder().setRecover(step.setRelease(true)));
+        List<Long> before = seqs();
+
+        merge();
+
+        assertThat(seqs()).hasSize(20).containsExactlyInAnyOrderElementsOf(before);
+    }
+
     @Test
     void shouldAnswerWholeThroughout() {
         List<Sensor> sensors = twoShards();
@@ -216,6 +255,15 @@ class MergeTest {
         cluster.settle();
         return sensors.stream()
                 .sorted(Comparator.comparingLong(sensor -> Cells.of(sensor.lat(), sensor.lon())))
+                .toList();
+    }
+
+    private List<Long> seqs() {
+        Rows rows = cluster.search("s0", TestCluster.everything().withThresholds(0.9, 0))
+                .rows();
+        return IntStream.range(0, rows.size())
+                .filter(rows::hasReading)
+                .mapToObj(rows::seq)
                 .toList();
     }
 

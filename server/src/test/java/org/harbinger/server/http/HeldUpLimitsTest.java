@@ -336,7 +336,7 @@ class HeldUpLimitsTest {
         assertThat(server.write(
                         "POST",
                         "/v1/kinds/air-monitor/expected",
-                        "{\"sensors\":" + 25_000 * shards + ",\"lats\":" + places + ",\"lons\":" + places + "}"))
+                        "{\"sensors\":" + 100_000 * shards + ",\"lats\":" + places + ",\"lons\":" + places + "}"))
                 .contains("" + shards);
         register(
                 "air-monitor",
