@@ -139,6 +139,8 @@ No design that we know reaches 40% while five replicas each learn from every rea
 
 ## If shards are to merge
 
+[They now do](large-shards.md). This was the plan.
+
 Design (b) is the one to build. By the replay above it may need no districts, which whole days and a storm must show first. Its steps would mirror a split's, for two neighbours of one kind:
 
 1. The metadata names the upper shard as the lower's *donor*. From then on neither splits, and the merge only goes forward.
