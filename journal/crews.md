@@ -117,7 +117,8 @@ If not, what part of its packets leaves its crew, and are those parts, counts, r
 
 The next thing to try is fewer leaders in a crew. Packets fall in proportion, so two leaders of five would send 60% fewer, at the price of uneven servers and a larger failover.
 
-[The region on 20 machines](region.md) has the answer. Its first run left a second question. What do seldom pings, partners for relays, waiting for an entry in place of a round, and a pause between writes each gain,
-where every packet costs CPU and a round trip takes milliseconds? Loopback has neither cost.
-The second run left a third: the tunnel takes a core of each four-core machine, so what do servers do that have four cores to themselves? And does sending each quiet district to one holder save forecasts?
-The last runs ask whether the merged code keeps the promises through `region-faults` at those rates, and how 20 servers compare with five that hold as much each.
+[The region on 20 machines](region.md) has the answers, to these and to the questions that each run left for the next:
+
+- What do seldom pings, partners for relays, waiting for an entry in place of a round, and a pause between writes each gain, where packets cost CPU and a round trip takes milliseconds? Loopback has neither cost.
+- The tunnel takes a core of each four-core machine. What do servers do that have four cores to themselves, and does sending each quiet district to one holder save forecasts?
+- Does the merged code keep the promises through `region-faults` at those rates, and how do 20 servers compare with five that hold as much each?

@@ -21,6 +21,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Callable
 
+from meter import number_after, pool_of
+
 CLUSTER_PORT, HTTP_PORT, GATEWAY_PORT, END_PORT = 17400, 17700, 18000, 23000
 REGION_SENSORS = 20_000_000
 PROFILE_SECONDS = 15
@@ -92,14 +94,6 @@ def read_threads(servers: list[Process]) -> dict[Path, Thread]:
     return found
 
 
-def pool_of(thread: str) -> str:
-    if "Compiler" in thread:
-        return "compiler"
-    if thread.startswith(("Shenandoah", "Z", "GC", "G1")):
-        return "collector"
-    return re.sub(r"[-#\d]+$", "", thread.replace("harbinger-", ""))
-
-
 def read_sockets(servers: list[Process]) -> dict[tuple[int, int], Socket]:
     numbers = {server.pid: number for number, server in enumerate(servers)}
     lines = subprocess.check_output(["ss", "-tinpH", "state", "established"], text=True).splitlines()
@@ -115,11 +109,6 @@ def read_sockets(servers: list[Process]) -> dict[tuple[int, int], Socket]:
             counts = (number_after(key, details) for key in ("data_segs_out:", "segs_out:", "bytes_sent:"))
             found[local, remote] = Socket(server, ends.get((remote, local), (None, ""))[0], traffic, *counts)
     return found
-
-
-def number_after(key: str, text: str) -> int:
-    match = re.search(rf"\b{key}(\d+)", text)
-    return int(match[1]) if match else 0
 
 
 @dataclass(frozen=True)
