@@ -12,7 +12,7 @@ Every figure is of `trial` on the whole of `harborline-peak`, seed 4242, with it
 A throwaway patch wrote down when each no-wait query of over 10 ms had been due. We set those beside the pauses, and beside each thread's CPU in every quarter of a second.
 
 The three servers of a cluster get equal traffic, so **each ran with other flags or another build, in the same run.** That compares CPU and pauses to within about 2%, where two runs differ by 5% or more. It also means that a run's p99 is of the mixture.
-Each cell is one run. We stopped these trials after their last spell, so their answers were not checked; [the final figures](../docs/results/speed.md) are of whole trials.
+Each cell is one run. They all had shards of 25,000 sensors, and ended with their last spell, so their answers were not checked; [the final figures](../docs/results/speed.md) are of whole trials.
 
 ## What the log showed
 
