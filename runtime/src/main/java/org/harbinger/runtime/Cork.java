@@ -57,9 +57,9 @@ final class Cork {
             loop.execute(this::look);
             return;
         }
-        if (mayHold && isAnotherBusy()) {
+        if (mayHold && !Knobs.is(Knobs.OWN_CORK) && isAnotherBusy()) {
             List<Runnable> late = List.copyOf(held);
-            loop.schedule(MOST_WAIT_FOR_OTHERS_NANOS, () -> late.forEach(Runnable::run));
+            loop.schedule(Knobs.is(Knobs.LONG_CORK) ? 2_500_000 : MOST_WAIT_FOR_OTHERS_NANOS, () -> late.forEach(Runnable::run));
         } else {
             held.forEach(Runnable::run);
         }
