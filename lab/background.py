@@ -247,26 +247,6 @@ class Run:
         traffic = self.start_load(*timing, "--sample", 40, "--client-threads", 2, "--out", self.out / "logs")
         time.sleep(origin - time.time())
         first = self.moment()
-        rows = defaultdict(list)
-        def packets():
-            return sum(s.data_packets for s in read_sockets(self.servers).values() if s.traffic == "servers")
-        while "KNOBS" in os.environ and time.time() < origin + self.options.seconds - 7:
-            w = int(time.time() // 3) + 1
-            time.sleep(3 * w + 0.6 - time.time())
-            p0 = packets(); t0 = time.time(); a = read_threads(self.servers)
-            time.sleep(max(0, 3 * w + 2.85 - time.time()))
-            t1 = time.time(); b = read_threads(self.servers); p1 = packets()
-            c = Counter()
-            for k, v in b.items():
-                if k in a:
-                    c[v.pool] += (v.ran_nanos - a[k].ran_nanos) / 1e9 / (t1 - t0)
-            c["packets"] = (p1 - p0) / (t1 - t0)
-            c["sum"] = c["loop"] + c["network"] + c["sync-log"] + c["gateway"]
-            c["ratio"] = c["sum"] / c["query"]
-            rows[os.environ["KNOBS"][w % len(os.environ["KNOBS"])]].append(c)
-        import statistics
-        for w in sorted(rows):
-            print(w, len(rows[w]), *(f"{k} {statistics.median(c[k] for c in rows[w]):.3f}" for k in "query loop network sync-log gateway sum ratio packets".split()), flush=True)
         time.sleep(max(1, origin + self.options.seconds - 1 - time.time()))
         last = self.moment()
         (self.out / "metrics.txt").write_bytes(self.get(self.urls[-1] + "/metrics"))

@@ -30,6 +30,6 @@ public final class Beat {
         if (leadNanos > wallLeadNanos || leadNanos < wallLeadNanos - 2 * NANOS_PER_MILLI) {
             wallLeadNanos = leadNanos;
         }
-        return Math.floorMod(nowNanos + wallLeadNanos, Knobs.beatMillis() * NANOS_PER_MILLI);
+        return Math.floorMod(nowNanos + wallLeadNanos, PERIOD_NANOS);
     }
 }

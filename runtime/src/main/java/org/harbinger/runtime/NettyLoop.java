@@ -1,6 +1,5 @@
 package org.harbinger.runtime;
 
-import io.netty.util.concurrent.SingleThreadEventExecutor;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.ScheduledFuture;
 import java.util.concurrent.RejectedExecutionException;
@@ -13,8 +12,6 @@ public final class NettyLoop implements Loop {
 
     private final EventLoop eventLoop;
     private final BiConsumer<String, Throwable> halt;
-    /** Other threads read it only as a hint. */
-    private boolean inTask;
 
     /** Wraps {@code eventLoop}; {@code halt}, usually {@link Host#halt}, gets the exceptions that escape tasks. */
     public NettyLoop(EventLoop eventLoop, BiConsumer<String, Throwable> halt) {
@@ -29,7 +26,7 @@ public final class NettyLoop implements Loop {
     @Override
     public void execute(Runnable task) {
         try {
-            eventLoop.execute(() -> run(task));
+            eventLoop.execute(guarded(task, halt));
         } catch (RejectedExecutionException shutDown) {
             // The process is ending.
         }
@@ -38,7 +35,7 @@ public final class NettyLoop implements Loop {
     @Override
     public Cancellable schedule(long delayNanos, Runnable task) {
         try {
-            ScheduledFuture<?> future = eventLoop.schedule(() -> run(task), delayNanos, TimeUnit.NANOSECONDS);
+            ScheduledFuture<?> future = eventLoop.schedule(guarded(task, halt), delayNanos, TimeUnit.NANOSECONDS);
             return () -> future.cancel(false);
         } catch (RejectedExecutionException shutDown) {
             return () -> {};
@@ -60,26 +57,6 @@ public final class NettyLoop implements Loop {
     @Override
     public boolean inLoop() {
         return eventLoop.inEventLoop();
-    }
-
-    private void run(Runnable task) {
-        inTask = true;
-        try {
-            task.run();
-        } catch (Throwable failure) {
-            halt.accept("a task failed", failure);
-        } finally {
-            inTask = false;
-        }
-    }
-
-    /** Whether it seems to be in a task, or to have one waiting. Any thread. */
-    boolean isBusy() {
-        return inTask || hasTasksWaiting();
-    }
-
-    boolean hasTasksWaiting() {
-        return ((SingleThreadEventExecutor) eventLoop).pendingTasks() > 0;
     }
 
     static Runnable guarded(Runnable task, BiConsumer<String, Throwable> halt) {

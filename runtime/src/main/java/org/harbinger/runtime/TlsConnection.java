@@ -162,7 +162,7 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Peer {
 
     /** Has the loop write the frames that are waiting, unless it is about to. */
     private void flush() {
-        if (!waiting.isEmpty() && !drainDue.getAndSet(true)) {
+        if (!drainDue.getAndSet(true)) {
             loop.execute(this::drain);
         }
     }

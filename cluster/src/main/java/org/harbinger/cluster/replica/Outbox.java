@@ -68,7 +68,7 @@ final class Outbox {
             flushDue = true;
             loop.execute(this::flush);
         } else if (!waiting.isDue && lastCall == null) {
-            lastCall = loop.schedule(org.harbinger.api.Knobs.beatMillis() * 1_000_000, this::flushAll);
+            lastCall = loop.schedule(Beat.PERIOD_NANOS, this::flushAll);
         }
     }
 

@@ -71,16 +71,6 @@ final class ModelRows {
         return track;
     }
 
-    /** Loads each cache line of a slot's model, and the start of its curve. */
-    long prefetch(int slot) {
-        byte[] page = pages[slot / PAGE_SLOTS].bytes;
-        long sum = page[startOf(slot) + modelBytes];
-        for (int at = 0; at < modelBytes; at += 64) {
-            sum += page[startOf(slot) + at];
-        }
-        return sum;
-    }
-
     /** As {@link #export} for every slot, put off until it is needed. */
     IntFunction<byte[]> capture() {
         byte[][] copies = Arrays.stream(pages).map(page -> page.bytes.clone()).toArray(byte[][]::new);

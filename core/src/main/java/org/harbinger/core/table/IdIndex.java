@@ -43,12 +43,6 @@ public final class IdIndex {
         return NONE;
     }
 
-    /** Loads the place at which {@link #get} will begin. */
-    long prefetch(byte[] id) {
-        int place = homeOf(IdColumn.hash(id, 0, id.length));
-        return tags[place] + places.get(place);
-    }
-
     /** Takes in a number. While its id has two, either may be found. */
     public void put(int number) {
         if (++size > MOST_LOAD * length) {

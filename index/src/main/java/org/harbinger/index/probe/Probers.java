@@ -81,7 +81,7 @@ public final class Probers implements ShardLeader.Factory {
                 .thenComposeAsync(
                         _ -> group.machine() instanceof ShardMachine machine
                                         && machine.leader() instanceof Prober prober
-                                ? prober.request(ask, arrivedNanos, !org.harbinger.api.Knobs.is(org.harbinger.api.Knobs.NOT_LASTING) && versions.has(ClusterVersion.RELEASE_0_5))
+                                ? prober.request(ask, arrivedNanos, versions.has(ClusterVersion.RELEASE_0_5))
                                 : notLeader(),
                         batched(group));
     }

@@ -57,7 +57,7 @@ final class Waiters {
     boolean beat(long nowMillis, Predicate<String> heard) {
         boolean needsEntry = false;
         for (Waiter waiter : listening.toArray(Waiter[]::new)) {
-            if (nowMillis + org.harbinger.api.Knobs.beatMillis() + COMMIT_MILLIS > waiter.deadlineMillis) {
+            if (nowMillis + BatchTimer.PERIOD_MILLIS + COMMIT_MILLIS > waiter.deadlineMillis) {
                 stopListening(waiter, nowMillis, heard);
             }
             needsEntry = needsEntry

@@ -110,7 +110,7 @@ final class ProbeCoalescer {
 
     /** A query that could not be answered before its deadline is woken at once. Its reads are still made, for the next. */
     void park(Parked query) {
-        if (query.deadlineNanos - clock.monotonicNanos() >= org.harbinger.api.Knobs.beatMillis() * 1_000_000 + EARLY_NANOS) {
+        if (query.deadlineNanos - clock.monotonicNanos() >= LEAST_WAIT_NANOS) {
             enter(query);
             return;
         }

@@ -35,10 +35,6 @@ public record NewestColumn(
                 (tag & DISPUTED) != 0);
     }
 
-    long prefetch(int slot) {
-        return tags.get(slot) == 0 ? 0 : latestMillis.get(slot) + values.get(slot);
-    }
-
     void set(int slot, @Nullable NewestObservation newest) {
         if (newest == null) {
             tags.set(slot, 0);
