@@ -1,7 +1,8 @@
 # What the state loops do at four million sensors
 
 The target is 40% of 0.4.0's CPU outside the query threads, on a fifth of the region. [Sharing the beat](shared-beat.md) had reached 81%, and had no profile at that size.
-We took one, and cut the parts that grow with sensors, queries and contacts. Larger shards cut those that grow with groups. @SUMMARY@
+We took one, and cut the parts that grow with sensors, queries and contacts. Larger shards cut those that grow with groups. **The target is missed.** This page's changes take about a tenth off the loops and the network together.
+With them, the runs for [the larger shards](large-shards.md) took 2.40 and 2.47 cores at that size. 0.4.0 took 4.04 on another day, so that is about 60%. The two were not timed in turn.
 
 ## The profile
 
@@ -27,7 +28,7 @@ We had hoped to mend its short inner loops. Eight rows at a time, fixed bounds a
 
 ## What each change gains
 
-The machine was too busy to compare two runs. So we switched each change off in turn in one running cluster, in windows of 3 s (@EXP@). The cluster had 2 million sensors in shards of 100,000, on twelve cores.
+The machine was too busy to compare two runs. So we switched each change off in turn in one running cluster, in windows of 3 s (the commit "Try longer beats, held outcomes and other changes, switched in a running cluster"). The cluster had 2 million sensors in shards of 100,000, on twelve cores.
 *Sum* is the median CPU of `loop`, `network`, `sync-log` and `gateway`, as a multiple of the query threads'. There are four or five windows for each, so differences under about 3% are noise.
 
 | Change | Sum without it → with it | What it acts on, in a pair of profiles at 1.4 million |
@@ -40,12 +41,17 @@ The machine was too busy to compare two runs. So we switched each change off in 
 
 Java has no instruction to prefetch. A loop that only loads, and whose sum is stored, does nearly as well. `Rounds` looks at the same sensors in the same order as before.
 
-@BENCH@
+A second such run gave the same for the prefetching, 0.991 → 0.979, which is within the noise. Only the profiles show its gain.
+
+Six runs of 1.5 million sensors on 32 cores took 1.22 to 1.41 cores, and 1.69 once while the host withheld its processors. They made 4.7 to 5.8 contacts a sensor-hour, and their median wait was 264 to 302 ms.
+They had the two changes that are dropped first below, and only 38 s of warm-up.
 
 ## Tried and dropped
 
 | Option | Sum | Verdict |
 |---|---|---|
+| A loop that is done holds its frames for up to 1 ms while another is busy ("Let a loop's frames wait a moment for those of the other loops") | 0.936 → 0.979; packets between servers 3,790 → 3,240 | Each of two loops sends its own entries, acknowledgements and commits, so a pair of servers has seven packets a beat and not four. We expected to save three, and saved one. `network` fell by 0.05 cores, and the timers cost the loops as much. With 2.5 ms it was 0.991. The runs on 32 cores agree. |
+| Fetch the rows of an entry's sensors together before applying it (the commit of that subject) | 0.976 → 0.979 | We expected 0.08 cores at 4 million. Perhaps an entry has too few sensors, and finding its keys has warmed some of their lines. Its first form read a column that had never been set, and halted four of five servers. |
 | A beat of 60 ms | 0.894 → **0.781**; packets between servers 3,630 → 2,850 | Each wave of reads would take 20 ms longer, or 40. |
 | A beat of 80 ms | 0.894 → **0.730**; 2,470 packets | That is the largest gain left, but it is a tenth of a server's CPU, and the waits must not grow. A beat is never idle at this size, so "longer where nobody waits" would change nothing. |
 | An entry with only charges leaves out the outcomes that nobody awaits | 0.894 → 0.893 | We expected fewer, larger batches of learning, and fewer reads that need a round. |
