@@ -87,5 +87,3 @@ Clients' memory of places needed no change: with whole crews, relaying is under 
 
 The most asked place has 13% of all queries. At 100,000 a second the busiest crew sent twice the bytes of the least busy, and held 17% fewer sensors. Its servers used 2.96 cores against 2.45, and the mean was 2.65.
 So perfect balance would gain about a tenth, and a place's five holders are not yet the limit.
-
-FINAL
