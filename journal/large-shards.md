@@ -81,7 +81,8 @@ The tidying that follows a merge holds that one shard twice, as any tidying does
 | Burn seed 13000013 | **An old bug of splits.** Replicas learnt differently from a reading that came while a range was sealed, by whether they built the remainder at the seal or at the drop. Merges made splits common enough to show it. | Sealed sensors leave their districts. |
 | Burn seed 12000003 | That left a district empty, and the planner divided by its size. | A guard |
 | Burn seed 33000013 | **A wrong answer.** A donor's readings got new numbers if the lower shard's floor was higher, as a restore needs. But a recovery raises the floor of forced shards only. | A shard stores which floor is a restore's. |
-| `RandomRecoveriesTest` | A recovery turned a sensor back too far. We found that a donor's old record of a departure could replace the lower shard's newer one. | The newer is kept. |
+| `RandomRecoveriesTest` | A recovery turned a sensor back to an old place, where it should have called it missing. The survivor had missed a merge, and a split since then hid that. | A shard stores its last merge, and one that lacks a merge counts as emptied. |
+| Our first guess at that | It was wrong, but showed another fault: a donor's old record of a departure could replace the lower shard's newer one. | The newer is kept. |
 | Burn seed 12000002 | Watches said that they had skipped a change, since the donor's trail goes with it. | The donor stays sealed for a second, in which each watch looks twice. |
 | `BriefChangesTest` | Following the grown shard afresh lost the lower half's own trail. | Only a watch that did not look in that second does so. |
 | An independent check | **A wrong answer.** A complete listing missed sensors. The donor had answered before its drop, and the lower shard only after a sensor had moved from its own range into the donor's. | An arrival counts only in the part whose range holds it. |

@@ -187,7 +187,8 @@ record RecoveryFinalizer(
         ClusterEntry.Builder cluster = Recoveries.heldBy(epoch, seen);
         Recovery.Builder recovery = cluster.getRepairsBuilder().getRecoveryBuilder();
         ofKindsAtRisk(seen, all)
-                .filter(one -> wasEmptied(seen, one, found) && all.stream().noneMatch(other -> other.covers(one)))
+                .filter(one -> hasLostADonor(seen, one)
+                        || (wasEmptied(seen, one, found) && all.stream().noneMatch(other -> other.covers(one))))
                 .map(one -> one.group.getId())
                 .filter(id -> !recovery.getEmptiedList().contains(id))
                 .forEach(recovery::addEmptied);
@@ -227,6 +228,11 @@ record RecoveryFinalizer(
                 || (isForced(seen, shard.group)
                         && shard.info.getVersionFloor() < floor
                         && (isReplacement || (shard.info.getSensors() == 0 && !wasNotForced)));
+    }
+
+    /** A survivor that missed a merge lacks all that the donor held, however old, just as an emptied shard does. */
+    private static boolean hasLostADonor(Topology seen, Seen shard) {
+        return isForced(seen, shard.group) && shard.info.getAbsorbedVersion() < seen.lastMergeInto(shard.group.getId());
     }
 
     private static boolean isForced(Topology seen, GroupEntry group) {

@@ -24,6 +24,7 @@ import org.harbinger.index.metadata.wire.Delta;
 import org.harbinger.index.metadata.wire.Entry;
 import org.harbinger.index.metadata.wire.Entry.ValueCase;
 import org.harbinger.index.metadata.wire.GroupEntry;
+import org.harbinger.index.metadata.wire.MergeEntry;
 import org.harbinger.index.metadata.wire.ShardEntry;
 import org.harbinger.index.metadata.wire.TicketRange;
 import org.harbinger.index.metadata.wire.WriteStamp;
@@ -359,6 +360,17 @@ public final class Topology {
     /** The ticket numbers that were reserved last. No higher one has been issued. */
     public TicketRange tickets() {
         return entries.getOrDefault("tickets", Entry.getDefaultInstance()).getTickets();
+    }
+
+    /** The version of the last merge into a shard that has ended, or 0. Its donor's deleted entry still names it. */
+    public long lastMergeInto(long shard) {
+        return entries.values().stream()
+                .filter(Entry::getDeleted)
+                .map(entry -> entry.getGroup().getShard().getMerge())
+                .filter(merge -> merge.getInto() == shard)
+                .mapToLong(MergeEntry::getVersion)
+                .max()
+                .orElse(0);
     }
 
     /** Whether this metadata has ever held {@code id}, even if the group has been deleted since. */

@@ -191,6 +191,7 @@ final class Absorption {
                 .filter(left -> table.slotOf(left.getId()) == SensorTable.NO_SLOT)
                 .forEach(state.partings::keepIfNewer);
         state.time = state.time.toBuilder()
+                .setAbsorbedVersion(state.time.getRangeVersion())
                 .setLeastMetadataVersion(Math.max(
                         state.time.getLeastMetadataVersion(), donor.getTime().getLeastMetadataVersion()))
                 .build();

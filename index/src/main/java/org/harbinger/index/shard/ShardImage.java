@@ -151,7 +151,8 @@ public record ShardImage(StateHeader header, List<StoredSensor> rows, Collection
                             .filter(row -> row.getRemovedChange() == 0)
                             .count())
                     .setChange(change)
-                    .setVersionFloor(header.getTime().getVersionFloor());
+                    .setVersionFloor(header.getTime().getVersionFloor())
+                    .setAbsorbedVersion(header.getTime().getAbsorbedVersion());
             return image.with(header);
         };
     }

@@ -296,6 +296,7 @@ public final class ShardState {
                 .setSensors(table.size())
                 .setChange(table.change())
                 .setVersionFloor(time.getVersionFloor())
+                .setAbsorbedVersion(time.getAbsorbedVersion())
                 .build();
     }
 
