@@ -1,8 +1,8 @@
 # What the state loops do at four million sensors
 
 The target is 40% of 0.4.0's CPU outside the query threads, on a fifth of the region. [Sharing the beat](shared-beat.md) had reached 81%, and had no profile at that size.
-We took one, and cut the parts that grow with sensors, queries and contacts. Larger shards cut those that grow with groups. **The target is missed.** This page's changes take about a tenth off the loops and the network together.
-With them, the runs for [the larger shards](large-shards.md) took 2.40 and 2.47 cores at that size. 0.4.0 took 4.04 on another day, so that is about 60%. The two were not timed in turn.
+We took one, and cut the parts that grow with sensors, queries and contacts. Larger shards cut those that grow with groups. **The target is missed.** This page's changes add up to about 7% of the loops, the network, the log and the gateways' threads.
+With them, the runs for [the larger shards](large-shards.md) took 2.59 and 2.65 cores at that size with the old shards, and 2.40 and 2.47 with the new. They also had the collector's new settings. 0.4.0 took 4.04 on another day, so the last is about 60%. The two were not timed in turn.
 
 ## The profile
 

@@ -45,7 +45,7 @@ The same replay, seed 1, before and after. *Waited* is the lab's class: the quer
 The two changes were not run apart, but they act on different rows of the first table. The lasting refusals removed the first. The second ask in the fourth took about 35 ms.
 In that replay's third minute, a fifth of the queries that ask still wait for nothing. We think that they want renewals, which are all worth the same twelve prices, and so lie right at the margin.
 
-On five real servers, seven runs of 1.5 or 2 million sensors then had medians of 264 to 302 ms, and 15% to 17% of the queries that may wait did so. We have no run of the old build beside those.
+On five real servers, seven runs of 1.5 or 2 million sensors then had medians of 264 to 302 ms, and 15% to 17% of the queries that may wait did so. [Four runs of 4 million](large-shards.md) had 282 to 300 ms. We have no run of the old build beside those.
 
 `harborline-day` seldom runs at its pace's limit. These are 45 minutes from 08:00 after 30 of warm-up, on three servers and seeds 1 to 3. *After* also has [the cheaper loops](cold-loops.md).
 
