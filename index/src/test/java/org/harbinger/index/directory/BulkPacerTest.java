@@ -15,17 +15,26 @@ import org.junit.jupiter.api.Test;
 class BulkPacerTest {
     private final Simulation sim = new Simulation(1);
     private boolean queriesQueue = true;
+    private int written;
     private final BulkPacer pacer =
             new BulkPacer(sim.addMachine("s", Role.SERVER, 1).boot(), () -> queriesQueue);
 
     @Test
-    void aBulkWriteWaitsUntilQueriesNoLongerQueue() {
-        CompletableFuture<List<Integer>> write = write(1_000);
+    void aBulkWriteGoesSlowlyUntilQueriesNoLongerQueue() {
+        CompletableFuture<List<Integer>> write = write(10_000);
         sim.runFor(Duration.ofSeconds(3));
-        assertThat(write).isNotDone();
+        assertThat(written).isBetween(3_500, 4_600);
 
         queriesQueue = false;
-        assertThat(sim.await(write, Duration.ofMillis(100))).hasSize(1_000);
+        assertThat(sim.await(write, Duration.ofMillis(100))).hasSize(10_000);
+    }
+
+    @Test
+    void severalWritesShareThePace() {
+        List.of(write(10_000), write(10_000), write(10_000)).forEach(write -> assertThat(write).isNotDone());
+        sim.runFor(Duration.ofSeconds(3));
+
+        assertThat(written).isBetween(3_500, 4_600);
     }
 
     @Test
@@ -35,10 +44,13 @@ class BulkPacerTest {
 
     @Test
     void aLastingOverloadDelaysACallOnlyOnce() {
-        assertThat(sim.await(write(1_000), Duration.ofSeconds(11))).hasSize(1_000);
+        assertThat(sim.await(write(20_000), Duration.ofSeconds(11))).hasSize(20_000);
     }
 
     private CompletableFuture<List<Integer>> write(int rows) {
-        return pacer.inSlices(Collections.nCopies(rows, 0), 200, CompletableFuture::completedFuture);
+        return pacer.inSlices(Collections.nCopies(rows, 0), 200, slice -> {
+            written += slice.size();
+            return CompletableFuture.completedFuture(slice);
+        });
     }
 }
