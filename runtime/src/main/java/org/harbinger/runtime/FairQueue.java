@@ -42,11 +42,6 @@ public final class FairQueue {
 
     private static final long BACKED_UP_MEMORY_NANOS = 100_000_000;
 
-    /** A line that has stood for this long is more than a pause's backlog, and counts as pressed for a while. */
-    private static final long PRESSED_AFTER_NANOS = 100_000_000;
-
-    private static final long PRESSED_FOR_NANOS = 1_000_000_000;
-
     /** A herd lasts two seconds, and so does the worst of a cold start. Until then neither differs from an overload. */
     private static final long BURST_GROWTH_NANOS = 2_500_000_000L;
     /** After that, its line must shrink fast enough to be gone in this long. In a surge there is little time to spare for it. */
@@ -336,7 +331,6 @@ public final class FairQueue {
         private double recentStepNanos;
 
         private long overloadedUntilNanos = clock.monotonicNanos();
-        private long pressedUntilNanos = overloadedUntilNanos;
         private long pacedFromNanos = overloadedUntilNanos;
         private int stepsInPeriod;
         private int stepsInLastPeriod;
@@ -428,9 +422,6 @@ public final class FairQueue {
                     shrinkFromNanos = nowNanos + COSTLY_GRACE_NANOS;
                 }
                 longest = Math.max(longest, steps.size());
-                if (nowNanos - stoodFromNanos > PRESSED_AFTER_NANOS && !isNetworkBound(nowNanos)) {
-                    pressedUntilNanos = nowNanos + PRESSED_FOR_NANOS;
-                }
                 double shareAllowed = 1 - (double) (nowNanos - shrinkFromNanos) / BURST_DECLINE_NANOS;
                 // One long pause of the process makes every step late, and is no overload.
                 boolean late =
@@ -465,7 +456,6 @@ public final class FairQueue {
 
         private void noteOverload(long nowNanos) {
             overloadedUntilNanos = nowNanos + (isNetworkBound(nowNanos) ? NETWORK_CALM_NANOS : CALM_NANOS);
-            pressedUntilNanos = isNetworkBound(nowNanos) ? pressedUntilNanos : nowNanos + PRESSED_FOR_NANOS;
         }
 
         private boolean isOverloaded(long nowNanos) {
@@ -504,11 +494,6 @@ public final class FairQueue {
         /** Whether the steps that it queues from now on let others of their line go first, for a short while. */
         public void setGivesWay(boolean givesWay) {
             this.givesWay = givesWay;
-        }
-
-        /** Whether its line has lately had more work than the loop could do, so that it should leave out what it can. */
-        public boolean isPressed() {
-            return line.pressedUntilNanos - clock.monotonicNanos() > 0;
         }
 
         /** Charges the job's line for work that will be done outside any step. */

@@ -55,7 +55,8 @@ final class BulkPacer {
                 sliceRows,
                 slice -> slice.size() < FEWEST_ROWS || !queriesQueue.getAsBoolean()
                         ? write.apply(slice)
-                        : hold(slice.size(), deadlineNanos).thenComposeAsync(_ -> write.apply(slice), host.background()));
+                        : hold(slice.size(), deadlineNanos)
+                                .thenComposeAsync(_ -> write.apply(slice), host.background()));
     }
 
     private CompletableFuture<Void> hold(int rows, long deadlineNanos) {
@@ -73,7 +74,10 @@ final class BulkPacer {
         long nowNanos = host.clock().monotonicNanos();
         if (nowNanos - dueNanos >= 0 || !queriesQueue.getAsBoolean()) {
             Held slice = held.remove();
-            dueNanos = nowNanos + slice.rows * 1_000_000_000L / (LEAST_ROWS_PER_SECOND * (long) host.queryLoops().size());
+            dueNanos = nowNanos
+                    + slice.rows
+                            * 1_000_000_000L
+                            / (LEAST_ROWS_PER_SECOND * (long) host.queryLoops().size());
             slice.turn.complete(null);
         }
         held.removeIf(slice -> nowNanos - slice.deadlineNanos >= 0 && slice.turn.complete(null));

@@ -31,7 +31,8 @@ class BulkPacerTest {
 
     @Test
     void severalWritesShareThePace() {
-        List.of(write(10_000), write(10_000), write(10_000)).forEach(write -> assertThat(write).isNotDone());
+        List.of(write(10_000), write(10_000), write(10_000))
+                .forEach(write -> assertThat(write).isNotDone());
         sim.runFor(Duration.ofSeconds(3));
 
         assertThat(written).isBetween(3_500, 4_600);
