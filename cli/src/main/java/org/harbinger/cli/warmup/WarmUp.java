@@ -11,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 import org.harbinger.api.Gateway;
 import org.harbinger.index.IndexNode;
 import org.harbinger.index.metadata.ApiKey;
+import org.harbinger.runtime.RealHost;
 import org.harbinger.server.Secrets;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -79,6 +80,8 @@ public final class WarmUp {
 
     /** Stops early at {@code over}, which it fails if a server halts. Gives how many searches were answered, once the sandbox is gone. */
     static CompletableFuture<Integer> rehearse(CompletableFuture<?> over, int enoughSearches) {
+        // At the sandbox's priority the meter would take a busy server for a starved one.
+        RealHost.startCpuMeter();
         // A thread joins the group of the thread that makes it, so the whole sandbox gives way to the real server.
         ThreadGroup threads = new ThreadGroup(THREAD_GROUP);
         threads.setMaxPriority(Thread.MIN_PRIORITY);
