@@ -78,6 +78,7 @@ These runs have three quarters of the size: 1.5 million sensors, three servers o
 | With a least pace, and skipping optional waits | Java | 152 | 5.1% | 1,948 |
 | With a least pace, and cheaper offers (44c45662) | Plain | 118 | 0.41% | 403 |
 | The same, skipping optional waits, in slices of 5,100 rows and not 2,100 | Plain | 74 | None | 348 |
+| The large slices without the skipping, **as on main** | Plain | 71 | 2.3% | 369 |
 
 - **A least pace.** While queries queue, `BulkPacer` still lets 1,500 rows a second through for each core. It is not enough alone: at full size, on the old offers, three quarters of the city were in after 132 s with it, and about as many with no pacer at all.
 - **Skipping optional waits.** Once an app's queue has stood for 0.1 s, its searches wait for no sensor for the next second, unless they have `confidence=1` or a `max_age_s`. The share of those that may wait and did fell from 46% to 25%.
@@ -85,9 +86,10 @@ These runs have three quarters of the size: 1.5 million sensors, three servers o
   **So it was taken out again** until its answers have been scored. Reverting the commit "Take the skipping of optional waits out again" brings it back, with its tests.
 - **Larger slices.** Each of a slice's five steps waits for its slowest group, so the rate follows the size of a slice until the CPU runs out.
 
-The last two were changed together, so their gains are not known apart. The runs with the Java client were probably limited by the load's own three cores: their slowest answers took 3 s, which is the client's limit for holding a search back, and the servers used 2.5 cores of three.
+So the larger slices gave the speed, and the skipping is what kept queries from failing. **Without it, large slices failed more queries than small ones.** The host's load average was 136 just after that last run, which may account for some of them.
+The runs with the Java client were probably limited by the load's own three cores: their slowest answers took 3 s, which is the client's limit for holding a search back, and the servers used 2.5 cores of three.
 We lost two runs before we noticed that.
 
-Beside 2,250 queries a second, the same city took 48 s in the small slices, with none failed and a no-wait p99 of 30 ms.
+Beside 2,250 queries a second, the same city took 48 s in the small slices, with none failed and a no-wait p99 of 30 ms. In the large slices it took 36 s, with none failed and a p99 of 28 ms. That build could skip waits.
 
 **The p99 is far from its target of 20 ms.** In the run with no failure it was 15 to 270 ms in each 3 s after the first, rising with the city. The full size has not been run with these changes.

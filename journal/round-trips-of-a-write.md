@@ -19,6 +19,7 @@ A commit takes two because the request must first reach its leader. A change to 
 **On real servers the target is missed by the clock.** Five round trips and the work at one site would be about 175 ms. The median was 207 ms through the Java client and 204 by plain HTTP, in one run.
 A leader sent a follower one request at a time, so in a busy shard a new entry first waited for the last one's answer. It now sends up to eight small entries ahead to a follower whose quickest answer in the term took over 8 ms.
 In `DistantFollowersTest` every commit then takes one round trip. The next real run had 202 and 198 ms, but does not test this: its leaders had been elected before the links were slowed.
+With the links slow from the start, the medians were 196 and 194 ms. That is still about 20 ms more than five round trips and the work, and we have not traced where they go.
 
 On disks whose fsync takes 10 to 30 ms, the early reply took a registration from 245 to 174 ms.
 
