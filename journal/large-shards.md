@@ -32,6 +32,9 @@ These replays go on for longer. They have 300,000 docks on one server, over minu
 
 Large shards bought a fifth fewer reads there, and had about 8% more errors. One seed cannot say whether that is a better trade or only another price, since a young shard's price is largely set by its first seconds. No whole day was replayed at this size.
 
+**That a hot place does not hold up its shard's others is not shown.** With a herd of 3,000 queries every 30 s (seed 7402), large shards kept the promises, took 5.33 contacts, and left 5.3% unchecked. The same replay on usual shards did not finish in time.
+Searches take no lock and any replica serves them, and a shard that stays busy is still split. But its places share one price and one pace.
+
 ## The size
 
 | Option | Verdict |
@@ -94,7 +97,8 @@ A split's remainder used to be thrown away at any registration, and built on the
 
 ## Checks
 
-105 runs of the burn with merges had the failures above. The last 49 of them passed, on one to eight servers, with 15 forced recoveries and 24 rescues. Nothing ran beside real servers of 0.4.0.
+105 runs of the burn with merges had the failures above. The last 49 of them passed, on one to eight servers, with 15 forced recoveries and 24 rescues. That was before the cures for seed 33000013 and for the recovery that went too far back, and is fewer than the few hundred seeds that such a change should get.
+Seed 33000013 was found in another run. `MergeTest` stages its cause, but the seed itself was not seen to pass. Nothing ran beside real servers of 0.4.0.
 
 ## What it costs
 
