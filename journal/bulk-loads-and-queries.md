@@ -76,9 +76,9 @@ These runs have three quarters of the size: 1.5 million sensors, three servers o
 |---|---|--:|--:|--:|
 | 08fe3f7d | Java | 66% done at 127 | Not seen | Not seen |
 | With a least pace, and skipping optional waits | Java | 152 | 5.1% | 1,948 |
-| With a least pace, and cheaper offers (44c45662) | Plain | 118 | 0.41% | 403 |
+| With a least pace, and cheaper offers (44c45662). **Kept.** | Plain | 118 | 0.41% | 403 |
 | The same, skipping optional waits, in slices of 5,100 rows and not 2,100 | Plain | 74 | None | 348 |
-| The large slices without the skipping, **as on main** | Plain | 71 | 2.3% | 369 |
+| The large slices without the skipping (eb3bcbd7) | Plain | 71 | 2.3% | 369 |
 
 - **A least pace.** While queries queue, `BulkPacer` still lets 1,500 rows a second through for each core. It is not enough alone: at full size, on the old offers, three quarters of the city were in after 132 s with it, and about as many with no pacer at all.
 - **Skipping optional waits.** Once an app's queue has stood for 0.1 s, its searches wait for no sensor for the next second, unless they have `confidence=1` or a `max_age_s`. The share of those that may wait and did fell from 46% to 25%.
@@ -87,6 +87,7 @@ These runs have three quarters of the size: 1.5 million sensors, three servers o
 - **Larger slices.** Each of a slice's five steps waits for its slowest group, so the rate follows the size of a slice until the CPU runs out.
 
 So the larger slices gave the speed, and the skipping is what kept queries from failing. **Without it, large slices failed more queries than small ones.** The host's load average was 136 just after that last run, which may account for some of them.
+A failed query matters more than a slow load, so the slices are small again. The large ones should return together with the skipping.
 The runs with the Java client were probably limited by the load's own three cores: their slowest answers took 3 s, which is the client's limit for holding a search back, and the servers used 2.5 cores of three.
 We lost two runs before we noticed that.
 
