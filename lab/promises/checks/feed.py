@@ -6,15 +6,22 @@ from checks.history import History
 from checks.search import unix_ms
 from checks.shown import Shown
 from checks.verdict import Verdict
+from events import Event
 
 DISASTERS = "loss", "recovered", "new cluster", "restored"
 
 
+def _cause(page: Event) -> str:
+    return str((page.get("error") or {}).get("gap", {}).get("cause"))
+
+
 def check(history: History, verdict: Verdict) -> None:
     disasters = [event for op in DISASTERS for event in history.of(op)]
+    deletions = [event for event in history.of("deletion") if event["field"] == "kind"]
     last_seqs: dict[str, int] = {}
     for page in history.of("feed"):
-        explained = page["status"] != 410 or any(disaster["t0"] < page["t1"] for disaster in disasters)
+        reasons = {"kind-deleted": deletions + disasters, "expired": []}.get(_cause(page), disasters)
+        explained = page["status"] != 410 or any(reason["t0"] < page["t1"] for reason in reasons)
         verdict.expect("P181", "only a recovery or a restore causes a gap", explained, page)
         if history.is_calm(page["t0"] - 2000, page["t1"]) and page["status"] != 401:
             verdict.expect("P181", "the feed is served outside faults", page["status"] in (200, 410), page)
@@ -28,7 +35,7 @@ def check(history: History, verdict: Verdict) -> None:
 def check_shown(history: History, verdict: Verdict, shown: Shown) -> None:
     pages = history.of("feed")
     fed = {(id, seq): (value, unix_ms(taken_at)) for page in pages for id, seq, value, taken_at in page["lines"]}
-    gaps = [page["t1"] for page in pages if page["status"] == 410]
+    gaps = [page["t1"] for page in pages if page["status"] == 410 and _cause(page) != "kind-deleted"]
     catch_ups = [page["t0"] for page in pages if page["status"] == 200 and not page["more"]]
     for id, seq, value, taken_at in shown.readings:
         # It is due once the reader has next caught up. A gap excuses it from when it was taken, since a restore

@@ -33,6 +33,7 @@ import picocli.CommandLine.Option;
         })
 final class ReadingsCommand implements Callable<Integer> {
     private static final int GAP_EXIT = 3;
+    private static final Path OUTPUT = Path.of("/dev/stdout");
     private static final Duration WAIT = Duration.ofSeconds(30);
     private static final Duration PAUSE = Duration.ofSeconds(1);
 
@@ -84,6 +85,9 @@ final class ReadingsCommand implements Callable<Integer> {
             FeedReader feed = kind == null ? feedOf(client) : feedOf(client).ofKind(kind);
             String saved = file == null ? null : file.read();
             String cursor = saved == null ? after : saved;
+            if (file != null && eachPage == null) {
+                CutLine.dropFrom(OUTPUT);
+            }
             // The first request does not wait, so that the place at which it starts is saved at once.
             for (Duration wait = Duration.ZERO; ; wait = follows ? WAIT : Duration.ZERO) {
                 FeedPage page = next(feed, cursor, wait);
@@ -166,7 +170,7 @@ final class ReadingsCommand implements Callable<Integer> {
             }
             throw new IOException("the output takes no more, so its last page will be given again");
         }
-        if (cursorFile != null && Files.isRegularFile(Path.of("/dev/stdout"))) {
+        if (cursorFile != null && Files.isRegularFile(OUTPUT)) {
             FileDescriptor.out.sync();
         }
         return true;

@@ -151,6 +151,21 @@ class FeedOverHttpTest {
     }
 
     @Test
+    void aLineThatACrashCutShortSpoilsNoOther() throws Exception {
+        push(1);
+        String first = run(0);
+        push(2);
+        Path output = Files.writeString(folder.resolve("readings.jsonl"), first + first.substring(0, 20));
+
+        Process again = Launched.builder(Main.class, environment(), "readings", "--cursor-file=" + folder.resolve("cursor"))
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(output.toFile()))
+                .start();
+
+        assertThat(again.waitFor()).isZero();
+        assertThat(Files.readString(output)).isEqualTo(get("", key).join().body());
+    }
+
+    @Test
     void aPageThatItsCommandFailsOnIsGivenAgain() throws Exception {
         push(1);
 
@@ -187,9 +202,13 @@ class FeedOverHttpTest {
         }
     }
 
+    private Map<String, String> environment() {
+        return Map.of("HARBINGER_URL", server.url, "HARBINGER_API_KEY", key, "HARBINGER_TOKEN", "");
+    }
+
     private Launched readings(String... options) throws IOException {
         return new Launched(
-                Map.of("HARBINGER_URL", server.url, "HARBINGER_API_KEY", key, "HARBINGER_TOKEN", ""),
+                environment(),
                 Stream.concat(Stream.of("readings", "--cursor-file=" + folder.resolve("cursor")), Stream.of(options))
                         .toArray(String[]::new));
     }

@@ -107,7 +107,11 @@ class OgcTest {
     void gdalReadsEveryPageOfAForecast() throws Exception {
         Instant arrival = Instant.now().plusSeconds(1_800).truncatedTo(ChronoUnit.SECONDS);
 
-        assertThat(idsFromGdalAt("/ogc?at=" + arrival)).hasSize(GAUGES);
+        // GDAL hands on the members of a feature that are no columns.
+        assertThat(featuresFromGdal("/ogc?at=" + arrival))
+                .hasSize(GAUGES)
+                .extracting(feature -> feature.path("forecast_for").asString())
+                .containsOnly(arrival.toString());
     }
 
     @Test
@@ -239,6 +243,10 @@ class OgcTest {
     }
 
     private static List<String> idsFromGdalAt(String source, String... options) throws Exception {
+        return featuresFromGdal(source, options).stream().map(feature -> feature.at("/properties/id").asString()).toList();
+    }
+
+    private static List<JsonNode> featuresFromGdal(String source, String... options) throws Exception {
         List<String> command = new ArrayList<>(List.of(
                 "ogr2ogr",
                 "-f",
@@ -258,7 +266,6 @@ class OgcTest {
                 .readTree(output)
                 .path("features")
                 .valueStream()
-                .map(feature -> feature.at("/properties/id").asString())
                 .toList();
     }
 

@@ -169,7 +169,7 @@ record KindRemoval(
             return List.of();
         }
         List<Entry> entries = new ArrayList<>();
-        entries.add(Entries.of(opened(seen, name)));
+        entries.add(Entries.of(opened(seen, name).setDeletedKinds(seen.cluster().getDeletedKinds() + 1)));
         ByteString replacement =
                 seen.cluster().getRepairs().getReplacementKindsMap().get(name);
         if (replacement == null) {

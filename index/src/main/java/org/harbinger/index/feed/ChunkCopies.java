@@ -169,7 +169,7 @@ final class ChunkCopies {
 
     private CompletableFuture<Void> look() {
         boolean sweeps = ++looks % LOOKS_PER_SWEEP == 0;
-        if (sweeps) {
+        if (sweeps || room.isDue()) {
             sweep();
         }
         return files.takeLacking() || sweeps ? Futures.inTurn(replicas.groups(), this::copyFor) : Futures.done();
@@ -180,9 +180,11 @@ final class ChunkCopies {
     }
 
     private List<Chunk> lackedBy(Group group) {
-        return listedBy(group).stream()
-                .filter(chunk -> chunk.getLast() > room.shedThrough() && !files.has(chunk.getId()))
-                .toList();
+        return listedBy(group).stream().filter(this::isWanted).toList();
+    }
+
+    private boolean isWanted(Chunk chunk) {
+        return chunk.getLast() > room.shedThrough() && !files.has(chunk.getId());
     }
 
     /** Newest first, since readers want those. Once a chunk is found nowhere, the rest are sought only in likely places. */
@@ -195,8 +197,9 @@ final class ChunkCopies {
                     if (!files.hasRoom() || !Objects.equals(replicas.local(group.id()), group)) {
                         throw RetryDeadline.notYet("the disk is behind, or the replica has left");
                     }
-                    return Futures.each(
-                                    batch,
+                    List<Chunk> wanted = batch.stream().filter(this::isWanted).toList();
+                    return wanted.isEmpty() ? Futures.done() : Futures.each(
+                                    wanted,
                                     chunk -> find(group.id(), chunk, everywhere.get())
                                             .thenAccept(bytes -> {
                                                 if (bytes.isEmpty()) {
@@ -205,12 +208,20 @@ final class ChunkCopies {
                                                     files.save(chunk.getId(), bytes);
                                                 }
                                             }))
-                            .thenCompose(_ -> Futures.after(loop, COPY_PAUSE_NANOS));
+                            .thenCompose(_ -> Futures.after(loop, COPY_PAUSE_NANOS))
+                            .thenRunAsync(this::keepRoom, host.fileWork());
                 })
                 .exceptionally(_ -> {
                     files.noteLacking();
                     return null;
                 });
+    }
+
+    /** A copy can fill a disk long before the next look. */
+    private void keepRoom() {
+        if (room.isDue()) {
+            sweep();
+        }
     }
 
     private void sweep() {

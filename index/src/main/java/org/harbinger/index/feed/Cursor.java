@@ -79,11 +79,12 @@ record Cursor(Position head, SortedMap<Long, Place> places) {
         return metadata.cluster().getRepairs().getRestoredAtMs();
     }
 
-    /** The same place, for a reader who knows of this cluster's last recovery and restore. */
+    /** The same place, for a reader who knows of this cluster's last recovery, restore and deletion of a kind. */
     Cursor inHistoryOf(Topology metadata) {
         return with(head.toBuilder()
                 .setClusterId(metadata.clusterId())
                 .setEpoch(metadata.epoch())
+                .setDeletedKinds(metadata.cluster().getDeletedKinds())
                 .setRestoredAtMs(restoredAtMillis(metadata)));
     }
 

@@ -17,9 +17,13 @@ final class DiskRoom {
     /** So the feed leaves a fifth of the room that it could have. */
     private static final int BYTES_PER_FREE_BYTE = 4;
 
+    /** A check is due once one part in so many of the free room is gone. */
+    private static final int PARTS_OF_FREE_ROOM = 8;
+
     private final Disk disk;
     private final ChunkFiles files;
     private volatile long shedThrough;
+    private long dueBelowFreeBytes = Long.MAX_VALUE;
 
     DiskRoom(Disk disk, ChunkFiles files) {
         this.disk = disk;
@@ -31,6 +35,11 @@ final class DiskRoom {
         return shedThrough;
     }
 
+    /** Whether the disk has filled by so much that {@link #check} cannot wait for its usual time. It touches the disk. */
+    boolean isDue() {
+        return freeBytes() < dueBelowFreeBytes;
+    }
+
     /** It touches the disk. {@code listed} has the chunks of this server's replicas, and {@code unlisted} its other files. */
     void check(List<Chunk> listed, LongSet unlisted) {
         List<Chunk> held =
@@ -38,6 +47,7 @@ final class DiskRoom {
         long heldBytes =
                 held.stream().mapToLong(Chunk::getSizeBytes).sum() + (long) unlisted.size() * FeedLog.CHUNK_BYTES;
         long freeBytes = freeBytes();
+        dueBelowFreeBytes = freeBytes - freeBytes / PARTS_OF_FREE_ROOM;
         if (heldBytes < freeBytes) {
             shedThrough = 0;
             return;

@@ -151,7 +151,8 @@ public final class Feed {
             return start(cursor.head().getKind(), false)
                     .thenApply(start -> new FeedPage(List.of(), start.cursor(), true, gap));
         }
-        boolean knowsItsKinds = cursor.places().keySet().stream().allMatch(metadata::hasKnownGroup);
+        boolean knowsItsKinds = cursor.places().keySet().stream().allMatch(metadata::hasKnownGroup)
+                && cursor.head().getDeletedKinds() <= metadata.cluster().getDeletedKinds();
         if (cursor.head().getEpoch() > metadata.epoch()
                 || (cursor.head().getEpoch() == metadata.epoch() && !knowsItsKinds)) {
             throw RetryDeadline.notYet("this server's metadata is older than the cursor");

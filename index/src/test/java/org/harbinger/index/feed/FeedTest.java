@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.harbinger.api.Family;
+import org.harbinger.api.FeedGap;
 import org.harbinger.api.FeedGap.Cause;
 import org.harbinger.api.FeedPage;
 import org.harbinger.api.FeedReading;
@@ -208,6 +209,29 @@ class FeedTest {
     }
 
     @Test
+    void aNewServerCopiesNoMoreThanItsDiskHolds() {
+        TestCluster cluster = TestCluster.withThreeCopies(19, 3);
+        FeedCity city = new FeedCity(cluster, 30);
+        for (int round = 0; round < 40; round++) {
+            city.push(500);
+        }
+        cluster.runSeconds(20);
+        long sizeBytes = cluster.machine("s0").disk().usedBytes() - 7_000_000;
+        cluster.start("s3");
+        cluster.machine("s3").disk().setSizeBytes(sizeBytes);
+        cluster.settle();
+
+        cluster.await(cluster.admin().drain("s0", true));
+
+        for (int second = 0; second < 90; second++) {
+            cluster.runSeconds(1);
+            assertThat(cluster.machine("s3").disk().usedBytes()).isLessThan(sizeBytes);
+        }
+        assertThat(cluster.machine("s3").disk().usedBytes()).isGreaterThan(sizeBytes / 2);
+        assertThat(cluster.node("s3").feed().lackingChunks()).isZero();
+    }
+
+    @Test
     void readingsExpireWithTimeButAnIdleCursorDoesNot() {
         TestCluster cluster = new TestCluster(9, 1);
         FeedCity city = new FeedCity(cluster, 2);
@@ -298,6 +322,27 @@ class FeedTest {
         cluster.await(cluster.admin().deleteKind("bin"));
         cluster.runSeconds(2);
         assertThat(reader.catchUp().causes()).containsExactly(Cause.KIND_DELETED);
+    }
+
+    @Test
+    void soIsAKindThatCameAndWentWhileTheReaderWasAway() {
+        TestCluster cluster = new TestCluster(20, 3);
+        FeedCity city = new FeedCity(cluster, 10);
+        FeedCity.Reader reader = city.reader(null).catchUp();
+        String ofDocks = cluster.await(
+                        cluster.node().feed().read(new Feed.Ask(TestCluster.KIND, null, 10, 0), () -> true))
+                .cursor();
+
+        cluster.await(cluster.admin().putKind(new Kind("bin", "%", Family.CONTINUOUS, 0, 100)));
+        cluster.await(cluster.registry().put(Sensor.of("b", "bin", "north", 51, 0)));
+        push(city, "b", 12.5);
+        cluster.await(cluster.registry().delete("b"));
+        cluster.await(cluster.admin().deleteKind("bin"));
+        cluster.runSeconds(2);
+
+        assertThat(reader.catchUp().gaps).extracting(FeedGap::cause).containsExactly(Cause.KIND_DELETED);
+        assertThat(city.reader(ofDocks).catchUp().gaps).isEmpty();
+        assertThat(city.reader(null).catchUp().gaps).isEmpty();
     }
 
     @Test

@@ -8,6 +8,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -68,6 +69,31 @@ class SavingsCommandTest {
         assertThat(page.toString())
                 .contains("Plain polling is as good here. Every 24 h", "Almost no sensor matched")
                 .doesNotContain("of your present");
+    }
+
+    /** Each of the 20 docks is listed about twice an hour, and no forecast can spare a read of a coin's toss. */
+    @Test
+    void itShowsWhatReadingWhenAskedWouldDo() throws IOException {
+        SplittableRandom random = new SplittableRandom(3);
+        writeHistory(SAMPLES, (_, _) -> random.nextInt(2) * 10);
+
+        assertThat(run("--kind=bike-dock --gte=5 --searches-per-hour=2 --radius-m=100000")).as("%s", notes).isZero();
+
+        assertThat(figures("Reading when asked")[0]).isBetween(1.3, 2.6);
+        assertThat(figures("Reading when asked")[1]).isBetween(0.5, 5.0);
+        assertThat(page.toString()).contains("Reading each sensor when a search lists it is as good here");
+    }
+
+    @Test
+    void daysWithNoReadingsAreNotReplayed() throws IOException {
+        writeHistory(SAMPLES, (dock, _) -> dock);
+        for (int dock = 0; dock < DOCKS; dock++) {
+            Files.writeString(folder.resolve("history.csv"), "d%d,%d,3\n".formatted(dock, START_SECONDS + 30 * 86_400), StandardOpenOption.APPEND);
+        }
+
+        assertThat(run("--kind=bike-dock --gte=5")).isEqualTo(1);
+
+        assertThat(notes.toString()).contains("only 1 of its last 168 hours");
     }
 
     /** A poller's value is half a period old, or 0.531 of one with its losses, and a dock crosses the edge once in 20 minutes. */

@@ -19,6 +19,9 @@ public record Fleet(Kind kind, List<Recording> sensors, Sampling sampling) {
     private static final long LEAST_MILLIS = Duration.ofDays(2).toMillis();
     private static final long LONGEST_REPLAY_MILLIS = Duration.ofDays(7).toMillis();
 
+    /** Car parks that report only in working hours have over twice this. */
+    private static final double LEAST_KNOWN_SHARE = 0.1;
+
     public Fleet {
         long spanMillis = endOf(sensors) - startOf(sensors);
         if (spanMillis < LEAST_MILLIS) {
@@ -26,6 +29,19 @@ public record Fleet(Kind kind, List<Recording> sensors, Sampling sampling) {
                     + Duration.ofMillis(spanMillis).toHours()
                     + " hours; it takes two days, one to learn from and one to replay, and two weeks are better");
         }
+        long endMillis = endOf(sensors);
+        long replayedHours = Duration.ofMillis(replayMillis(spanMillis)).toHours();
+        long knownHours = LongStream.range(0, replayedHours)
+                .filter(hour -> sensors.stream().anyMatch(one -> !Double.isNaN(one.value(endMillis - hour * 3_600_000))))
+                .count();
+        if (knownHours < LEAST_KNOWN_SHARE * (double) replayedHours) {
+            throw new IllegalArgumentException("the history has readings for only " + knownHours + " of its last " + replayedHours
+                    + " hours, which would be replayed; leave out the rows after its long gap");
+        }
+    }
+
+    private static long replayMillis(long spanMillis) {
+        return Math.min(LONGEST_REPLAY_MILLIS, spanMillis / 2);
     }
 
     long startMillis() {
@@ -34,7 +50,7 @@ public record Fleet(Kind kind, List<Recording> sensors, Sampling sampling) {
 
     /** Where training ends and the replay begins. */
     long splitMillis() {
-        return endMillis() - Math.min(LONGEST_REPLAY_MILLIS, (endMillis() - startMillis()) / 2);
+        return endMillis() - replayMillis(endMillis() - startMillis());
     }
 
     long endMillis() {

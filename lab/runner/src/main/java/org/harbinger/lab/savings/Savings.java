@@ -35,14 +35,18 @@ public final class Savings {
     public record Question(
             Range range, long pollSeconds, long radiusMeters, List<Double> searchesPerHour, Fitter.Effort effort) {}
 
+    /** The contacts for each sensor, and the mistakes, of one way of answering. */
+    public record Result(double contactsPerHour, Mistakes mistakes) {}
+
     /**
      * One level of demand.
      *
      * @param contactsPerHour Harbinger's, for each sensor
+     * @param whenAsked of reading each sensor that a search lists
      * @param pollers from the quickest to the slowest, with {@code present} among them
      */
     public record Outcome(
-            double searchesPerHour, double contactsPerHour, Mistakes mistakes, Poller present, List<Poller> pollers) {
+            double searchesPerHour, double contactsPerHour, Mistakes mistakes, Result whenAsked, Poller present, List<Poller> pollers) {
         /** The slowest poller that is wrong no more often than Harbinger, or else the quickest of all. */
         public Poller equal() {
             return pollers.stream()
@@ -55,6 +59,10 @@ public final class Savings {
         public boolean isPollingAsGood() {
             return equal().mistakes().wrong() <= mistakes.wrong()
                     && equal().contactsPerHour() <= SWEEP * contactsPerHour;
+        }
+
+        public boolean isReadingWhenAskedAsGood() {
+            return whenAsked.mistakes.wrong() <= mistakes.wrong() && whenAsked.contactsPerHour <= SWEEP * contactsPerHour;
         }
     }
 
@@ -125,7 +133,10 @@ public final class Savings {
         long lengthMillis = fleet.endMillis() - splitMillis;
         double countedHours = (double) (lengthMillis - HOUR_MILLIS) / HOUR_MILLIS;
         Mistakes ours = new Mistakes();
+        OnDemand onDemand = new OnDemand(fleet, new SplittableRandom(2));
+        Mistakes ofOnDemand = new Mistakes();
         List<Poller> pollers = pollers();
+        long onDemandWarmUp = 0;
         long warmUpContacts = 0;
         double dueMillis = 0;
         for (long millis = STEP_MILLIS; millis <= lengthMillis; millis += STEP_MILLIS) {
@@ -133,11 +144,13 @@ public final class Savings {
             for (; dueMillis <= (double) millis; dueMillis += random.nextExponential() * HOUR_MILLIS / perHour) {
                 Query query = searches.next(random);
                 Scope answer = shard.answer(query);
+                onDemand.read(answer, splitMillis + millis);
                 if (millis > HOUR_MILLIS && random.nextDouble(perHour * countedHours) < SCORED_SEARCHES) {
-                    score(shard, query, answer, splitMillis + millis, ours, pollers);
+                    score(shard, query, answer, splitMillis + millis, ours, onDemand, ofOnDemand, pollers);
                 }
             }
             warmUpContacts = millis <= HOUR_MILLIS ? shard.contacts() : warmUpContacts;
+            onDemandWarmUp = millis <= HOUR_MILLIS ? onDemand.contacts() : onDemandWarmUp;
             if (millis % HOUR_MILLIS == 0) {
                 afterEachHour.run();
             }
@@ -146,10 +159,9 @@ public final class Savings {
                 .filter(poller -> poller.periodSeconds() == question.pollSeconds)
                 .findAny()
                 .orElseThrow();
-        double contactsPerHour = (double) (shard.contacts() - warmUpContacts)
-                / countedHours
-                / fleet.sensors().size();
-        return new Outcome(perHour, contactsPerHour, ours, present, pollers);
+        double sensorHours = countedHours * fleet.sensors().size();
+        Result whenAsked = new Result((double) (onDemand.contacts() - onDemandWarmUp) / sensorHours, ofOnDemand);
+        return new Outcome(perHour, (double) (shard.contacts() - warmUpContacts) / sensorHours, ours, whenAsked, present, pollers);
     }
 
     private List<Poller> pollers() {
@@ -165,7 +177,7 @@ public final class Savings {
 
     /** A sensor that is silent has no true value, and counts for neither side. An unchecked one counts by its likelier side. */
     private void score(
-            LoneShard shard, Query query, Scope answer, long nowMillis, Mistakes ours, List<Poller> pollers) {
+            LoneShard shard, Query query, Scope answer, long nowMillis, Mistakes ours, OnDemand onDemand, Mistakes ofOnDemand, List<Poller> pollers) {
         int[] known = IntStream.range(0, answer.size())
                 .filter(row ->
                         !Double.isNaN(fleet.sensors().get(answer.slots()[row]).value(nowMillis)))
@@ -177,6 +189,7 @@ public final class Savings {
             Recording recording = fleet.sensors().get(slot);
             boolean matching = question.range.contains(recording.value(nowMillis));
             ours.add(weight, matching, probability > 0.5f, shard.isUnchecked(query, slot, probability));
+            ofOnDemand.add(weight, matching, question.range.contains(onDemand.value(slot)), false);
             for (Poller poller : pollers) {
                 poller.mistakes()
                         .add(

@@ -48,6 +48,7 @@ public record SavingsPage(Savings savings, List<Outcome> outcomes) {
             if (equal.periodSeconds() != outcome.present().periodSeconds()) {
                 page.append(row("Polling every " + period(equal), equal.contactsPerHour(), equal.mistakes()));
             }
+            page.append(row("Reading when asked", outcome.whenAsked().contactsPerHour(), outcome.whenAsked().mistakes()));
             page.append(verdict(outcome)).append('\n');
         }
         page.append("""
@@ -78,13 +79,18 @@ public record SavingsPage(Savings savings, List<Outcome> outcomes) {
                     "Plain polling is as good here. Every %s is enough to be wrong no more often than Harbinger.",
                     period(equal));
         }
+        if (outcome.isReadingWhenAskedAsGood()) {
+            return "Reading each sensor when a search lists it is as good here, and needs no forecasts.";
+        }
         return format(
-                "Harbinger makes %.0f%% of your present contacts, and %.0f%% of those of a poller that is %s.",
+                "Harbinger makes %.0f%% of your present contacts, and %.0f%% of those of a poller that is %s.\nIt makes %.0f%% of those of reading when asked, which is wrong %s often.",
                 100 * outcome.contactsPerHour() / outcome.present().contactsPerHour(),
                 100 * outcome.contactsPerHour() / equal.contactsPerHour(),
                 equal.mistakes().wrong() <= outcome.mistakes().wrong()
                         ? "wrong no more often"
-                        : "still wrong more often");
+                        : "still wrong more often",
+                100 * outcome.contactsPerHour() / outcome.whenAsked().contactsPerHour(),
+                outcome.whenAsked().mistakes().wrong() < outcome.mistakes().wrong() ? "less" : "no less");
     }
 
     /** Wrong answers against contacts, with one panel for each level of demand. */
