@@ -25,7 +25,8 @@ final class CutLine {
             file.readFully(end);
             String text = new String(end, StandardCharsets.ISO_8859_1);
             String last = text.substring(text.lastIndexOf('\n') + 1);
-            boolean isOurs = Stream.of("{\"id\":\"", "{\"gap\":{").anyMatch(start -> last.startsWith(start) || start.startsWith(last));
+            boolean isOurs = Stream.of("{\"id\":\"", "{\"gap\":{")
+                    .anyMatch(start -> last.startsWith(start) || start.startsWith(last));
             if (!last.isEmpty() && last.length() < MOST_BYTES && isOurs) {
                 file.setLength(file.length() - last.length());
             }

@@ -157,7 +157,8 @@ class FeedOverHttpTest {
         push(2);
         Path output = Files.writeString(folder.resolve("readings.jsonl"), first + first.substring(0, 20));
 
-        Process again = Launched.builder(Main.class, environment(), "readings", "--cursor-file=" + folder.resolve("cursor"))
+        Process again = Launched.builder(
+                        Main.class, environment(), "readings", "--cursor-file=" + folder.resolve("cursor"))
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(output.toFile()))
                 .start();
 

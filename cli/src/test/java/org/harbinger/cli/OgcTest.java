@@ -3,6 +3,7 @@ package org.harbinger.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
 
 import java.io.IOException;
 import java.net.URI;
@@ -107,11 +108,21 @@ class OgcTest {
     void gdalReadsEveryPageOfAForecast() throws Exception {
         Instant arrival = Instant.now().plusSeconds(1_800).truncatedTo(ChronoUnit.SECONDS);
 
-        // GDAL hands on the members of a feature that are no columns.
+        double high = get(server.url + ITEMS + "/r%2F0?at=" + arrival)
+                .at("/properties/high")
+                .asDouble();
+
+        // Only r/0 has a forecast, and it is not on the first page.
+        assertThat(high)
+                .isGreaterThan(get(server.url + ITEMS + "/r%2F0")
+                        .at("/properties/high")
+                        .asDouble());
         assertThat(featuresFromGdal("/ogc?at=" + arrival))
                 .hasSize(GAUGES)
-                .extracting(feature -> feature.path("forecast_for").asString())
-                .containsOnly(arrival.toString());
+                .filteredOn(feature -> feature.at("/properties/id").asString().equals("r/0"))
+                .singleElement()
+                .satisfies(feature ->
+                        assertThat(feature.at("/properties/high").asDouble()).isCloseTo(high, within(1e-4)));
     }
 
     @Test
@@ -243,7 +254,9 @@ class OgcTest {
     }
 
     private static List<String> idsFromGdalAt(String source, String... options) throws Exception {
-        return featuresFromGdal(source, options).stream().map(feature -> feature.at("/properties/id").asString()).toList();
+        return featuresFromGdal(source, options).stream()
+                .map(feature -> feature.at("/properties/id").asString())
+                .toList();
     }
 
     private static List<JsonNode> featuresFromGdal(String source, String... options) throws Exception {
@@ -262,11 +275,7 @@ class OgcTest {
         Process running = gdal.start();
         String output = new String(running.getInputStream().readAllBytes(), UTF_8);
         assertThat(running.waitFor()).as(output).isZero();
-        return Json.MAPPER
-                .readTree(output)
-                .path("features")
-                .valueStream()
-                .toList();
+        return Json.MAPPER.readTree(output).path("features").valueStream().toList();
     }
 
     private static String link(JsonNode resource, String relation) {

@@ -198,18 +198,20 @@ final class ChunkCopies {
                         throw RetryDeadline.notYet("the disk is behind, or the replica has left");
                     }
                     List<Chunk> wanted = batch.stream().filter(this::isWanted).toList();
-                    return wanted.isEmpty() ? Futures.done() : Futures.each(
-                                    wanted,
-                                    chunk -> find(group.id(), chunk, everywhere.get())
-                                            .thenAccept(bytes -> {
-                                                if (bytes.isEmpty()) {
-                                                    everywhere.set(false);
-                                                } else {
-                                                    files.save(chunk.getId(), bytes);
-                                                }
-                                            }))
-                            .thenCompose(_ -> Futures.after(loop, COPY_PAUSE_NANOS))
-                            .thenRunAsync(this::keepRoom, host.fileWork());
+                    return wanted.isEmpty()
+                            ? Futures.done()
+                            : Futures.each(
+                                            wanted,
+                                            chunk -> find(group.id(), chunk, everywhere.get())
+                                                    .thenAccept(bytes -> {
+                                                        if (bytes.isEmpty()) {
+                                                            everywhere.set(false);
+                                                        } else {
+                                                            files.save(chunk.getId(), bytes);
+                                                        }
+                                                    }))
+                                    .thenCompose(_ -> Futures.after(loop, COPY_PAUSE_NANOS))
+                                    .thenRunAsync(this::keepRoom, host.fileWork());
                 })
                 .exceptionally(_ -> {
                     files.noteLacking();

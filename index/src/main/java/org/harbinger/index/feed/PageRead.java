@@ -84,8 +84,10 @@ record PageRead(
         if (given.head().getRestoredAtMs() != Cursor.restoredAtMillis(metadata)) {
             return Cause.RESTORE;
         }
-        boolean anyKindIsGone = given.head().getDeletedKinds() != metadata.cluster().getDeletedKinds();
-        if ((given.head().getKind().isEmpty() && anyKindIsGone) || !ofPresentKinds.places().keySet().containsAll(given.places().keySet())) {
+        boolean anyKindIsGone =
+                given.head().getDeletedKinds() != metadata.cluster().getDeletedKinds();
+        if ((given.head().getKind().isEmpty() && anyKindIsGone)
+                || !ofPresentKinds.places().keySet().containsAll(given.places().keySet())) {
             return Cause.KIND_DELETED;
         }
         // Every clock had reached the cursor, so this is a lone server on an old copy of its folder.

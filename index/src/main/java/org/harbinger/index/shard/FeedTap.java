@@ -43,6 +43,11 @@ final class FeedTap {
 
     private Order order = Order.LATER;
 
+    /** See {@link #doubtedBy}. The time is 0 if there is none. */
+    private double doubtfulValue;
+
+    private long doubtfulMillis;
+
     FeedTap(ShardState state) {
         this.state = state;
     }
@@ -85,6 +90,8 @@ final class FeedTap {
         }
         slot = changedSlot;
         said = null;
+        doubtfulValue = Double.NaN;
+        doubtfulMillis = 0;
         statedStatus = status();
         noteShown();
         waitingValue = Double.NaN;
@@ -99,6 +106,12 @@ final class FeedTap {
             said = seen;
             order = place;
         }
+    }
+
+    /** What the line is to say of a push that has no sure place because of a span of time. {@code value} is NaN if it has none. */
+    void doubtedBy(double value, long takenMillis) {
+        doubtfulValue = value;
+        doubtfulMillis = takenMillis;
     }
 
     /** The sensor's reading has just been given a number. */
@@ -139,9 +152,15 @@ final class FeedTap {
             return; // It is the one that waits now.
         }
         if (seen != null && isWorthALine(seen)) {
-            add(0, dateOf(seen), valueOf(seen), sourceOf(seen), order == Order.EARLIER, false);
+            add(
+                    0,
+                    doubtfulMillis != 0 ? doubtfulMillis : dateOf(seen),
+                    valueOf(seen),
+                    sourceOf(seen),
+                    order == Order.EARLIER,
+                    false);
         } else if (status() != statedStatus) {
-            add(0, heardMillis, Double.NaN, source, false, false);
+            add(0, doubtfulMillis != 0 ? doubtfulMillis : heardMillis, doubtfulValue, source, false, false);
         }
     }
 

@@ -55,6 +55,28 @@ class FeedLinesOfASensorTest {
     }
 
     @Test
+    void aDoubtWithASpanIsDatedByItsEndThoughAReadLiesInside() {
+        cluster.demand(dock);
+        cluster.runSeconds(60);
+        long at = now();
+        push(PushedReading.unknown(dock.id(), at - 7 * 86_400_000L).takenUntil(at));
+
+        assertThat(lines()).containsExactly("1 7 read ok", "- - push in-doubt");
+        assertThat(reader.readings.getLast().takenAtMillis()).isEqualTo(at);
+    }
+
+    @Test
+    void aPeakInsideTheSpanOfAnotherPushHasItsValue() {
+        long at = now();
+        push(value(3, at - 800).takenUntil(at));
+        push(value(20, at - 400));
+        push(value(20, at - 400));
+
+        assertThat(lines()).containsExactly("1 3 push ok", "- 20 push in-doubt");
+        assertThat(reader.readings.getLast().takenAtMillis()).isEqualTo(at - 400);
+    }
+
+    @Test
     void aCorrectionSaysSo() {
         long at = now();
         push(value(3, at - 500).asOf(at - 400));

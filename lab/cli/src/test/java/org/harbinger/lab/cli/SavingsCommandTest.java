@@ -77,18 +77,23 @@ class SavingsCommandTest {
         SplittableRandom random = new SplittableRandom(3);
         writeHistory(SAMPLES, (_, _) -> random.nextInt(2) * 10);
 
-        assertThat(run("--kind=bike-dock --gte=5 --searches-per-hour=2 --radius-m=100000")).as("%s", notes).isZero();
+        assertThat(run("--kind=bike-dock --gte=5 --searches-per-hour=2 --radius-m=100000"))
+                .as("%s", notes)
+                .isZero();
 
         assertThat(figures("Reading when asked")[0]).isBetween(1.3, 2.6);
         assertThat(figures("Reading when asked")[1]).isBetween(0.5, 5.0);
-        assertThat(page.toString()).contains("Reading each sensor when a search lists it is as good here");
+        assertThat(page.toString()).containsPattern("It makes 1\\d\\d% of those of reading when asked");
     }
 
     @Test
     void daysWithNoReadingsAreNotReplayed() throws IOException {
         writeHistory(SAMPLES, (dock, _) -> dock);
         for (int dock = 0; dock < DOCKS; dock++) {
-            Files.writeString(folder.resolve("history.csv"), "d%d,%d,3\n".formatted(dock, START_SECONDS + 30 * 86_400), StandardOpenOption.APPEND);
+            Files.writeString(
+                    folder.resolve("history.csv"),
+                    "d%d,%d,3\n".formatted(dock, START_SECONDS + 30 * 86_400),
+                    StandardOpenOption.APPEND);
         }
 
         assertThat(run("--kind=bike-dock --gte=5")).isEqualTo(1);

@@ -32,11 +32,12 @@ public record Fleet(Kind kind, List<Recording> sensors, Sampling sampling) {
         long endMillis = endOf(sensors);
         long replayedHours = Duration.ofMillis(replayMillis(spanMillis)).toHours();
         long knownHours = LongStream.range(0, replayedHours)
-                .filter(hour -> sensors.stream().anyMatch(one -> !Double.isNaN(one.value(endMillis - hour * 3_600_000))))
+                .filter(hour ->
+                        sensors.stream().anyMatch(one -> !Double.isNaN(one.value(endMillis - hour * 3_600_000))))
                 .count();
         if (knownHours < LEAST_KNOWN_SHARE * (double) replayedHours) {
-            throw new IllegalArgumentException("the history has readings for only " + knownHours + " of its last " + replayedHours
-                    + " hours, which would be replayed; leave out the rows after its long gap");
+            throw new IllegalArgumentException("the history has readings for only " + knownHours + " of its last "
+                    + replayedHours + " hours, which would be replayed; leave out the rows after its long gap");
         }
     }
 

@@ -46,7 +46,12 @@ public final class Savings {
      * @param pollers from the quickest to the slowest, with {@code present} among them
      */
     public record Outcome(
-            double searchesPerHour, double contactsPerHour, Mistakes mistakes, Result whenAsked, Poller present, List<Poller> pollers) {
+            double searchesPerHour,
+            double contactsPerHour,
+            Mistakes mistakes,
+            Result whenAsked,
+            Poller present,
+            List<Poller> pollers) {
         /** The slowest poller that is wrong no more often than Harbinger, or else the quickest of all. */
         public Poller equal() {
             return pollers.stream()
@@ -59,10 +64,6 @@ public final class Savings {
         public boolean isPollingAsGood() {
             return equal().mistakes().wrong() <= mistakes.wrong()
                     && equal().contactsPerHour() <= SWEEP * contactsPerHour;
-        }
-
-        public boolean isReadingWhenAskedAsGood() {
-            return whenAsked.mistakes.wrong() <= mistakes.wrong() && whenAsked.contactsPerHour <= SWEEP * contactsPerHour;
         }
     }
 
@@ -161,7 +162,8 @@ public final class Savings {
                 .orElseThrow();
         double sensorHours = countedHours * fleet.sensors().size();
         Result whenAsked = new Result((double) (onDemand.contacts() - onDemandWarmUp) / sensorHours, ofOnDemand);
-        return new Outcome(perHour, (double) (shard.contacts() - warmUpContacts) / sensorHours, ours, whenAsked, present, pollers);
+        return new Outcome(
+                perHour, (double) (shard.contacts() - warmUpContacts) / sensorHours, ours, whenAsked, present, pollers);
     }
 
     private List<Poller> pollers() {
@@ -177,7 +179,14 @@ public final class Savings {
 
     /** A sensor that is silent has no true value, and counts for neither side. An unchecked one counts by its likelier side. */
     private void score(
-            LoneShard shard, Query query, Scope answer, long nowMillis, Mistakes ours, OnDemand onDemand, Mistakes ofOnDemand, List<Poller> pollers) {
+            LoneShard shard,
+            Query query,
+            Scope answer,
+            long nowMillis,
+            Mistakes ours,
+            OnDemand onDemand,
+            Mistakes ofOnDemand,
+            List<Poller> pollers) {
         int[] known = IntStream.range(0, answer.size())
                 .filter(row ->
                         !Double.isNaN(fleet.sensors().get(answer.slots()[row]).value(nowMillis)))

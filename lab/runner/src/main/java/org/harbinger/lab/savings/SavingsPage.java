@@ -48,7 +48,10 @@ public record SavingsPage(Savings savings, List<Outcome> outcomes) {
             if (equal.periodSeconds() != outcome.present().periodSeconds()) {
                 page.append(row("Polling every " + period(equal), equal.contactsPerHour(), equal.mistakes()));
             }
-            page.append(row("Reading when asked", outcome.whenAsked().contactsPerHour(), outcome.whenAsked().mistakes()));
+            page.append(row(
+                    "Reading when asked",
+                    outcome.whenAsked().contactsPerHour(),
+                    outcome.whenAsked().mistakes()));
             page.append(verdict(outcome)).append('\n');
         }
         page.append("""
@@ -78,9 +81,6 @@ public record SavingsPage(Savings savings, List<Outcome> outcomes) {
             return format(
                     "Plain polling is as good here. Every %s is enough to be wrong no more often than Harbinger.",
                     period(equal));
-        }
-        if (outcome.isReadingWhenAskedAsGood()) {
-            return "Reading each sensor when a search lists it is as good here, and needs no forecasts.";
         }
         return format(
                 "Harbinger makes %.0f%% of your present contacts, and %.0f%% of those of a poller that is %s.\nIt makes %.0f%% of those of reading when asked, which is wrong %s often.",
