@@ -18,9 +18,10 @@ def _cause(page: Event) -> str:
 def check(history: History, verdict: Verdict) -> None:
     disasters = [event for op in DISASTERS for event in history.of(op)]
     deletions = [event for event in history.of("deletion") if event["field"] == "kind"]
+    reasons_by_cause: dict[str, list[Event]] = {"kind-deleted": deletions + disasters, "expired": []}
     last_seqs: dict[str, int] = {}
     for page in history.of("feed"):
-        reasons = {"kind-deleted": deletions + disasters, "expired": []}.get(_cause(page), disasters)
+        reasons = reasons_by_cause.get(_cause(page), disasters)
         explained = page["status"] != 410 or any(reason["t0"] < page["t1"] for reason in reasons)
         verdict.expect("P181", "only a recovery or a restore causes a gap", explained, page)
         if history.is_calm(page["t0"] - 2000, page["t1"]) and page["status"] != 401:
