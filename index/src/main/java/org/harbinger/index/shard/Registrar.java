@@ -145,7 +145,12 @@ final class Registrar {
             return WRONG_SHARD;
         }
         if (table.has(slot, SensorTable.FROZEN)) {
-            note(row.getId(), row.getVersion(), Step.STEP_ARRIVED, point(row.getLat(), row.getLon()), null);
+            Point place = point(row.getLat(), row.getLon());
+            // After a merge, a query may have had the new place's part from the donor, and a split may take the arrival away.
+            if (state.time.getRangeVersion() > 0) {
+                note(row.getId(), row.getVersion(), Step.STEP_DEPARTED, point(table.lat(slot), table.lon(slot)), place);
+            }
+            note(row.getId(), row.getVersion(), Step.STEP_ARRIVED, place, null);
         }
         TimeInterval outOfService = table.outOfServiceTime(slot);
         boolean listened = isStillListenedTo(slot, row);

@@ -20,6 +20,7 @@ import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.ShardReplicas;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.metadata.ApiKey;
+import org.harbinger.index.metadata.ShardRange;
 import org.harbinger.index.shard.Contents;
 import org.harbinger.index.shard.ReplacedReadings;
 import org.harbinger.index.shard.ShardMachine;
@@ -27,6 +28,8 @@ import org.harbinger.runtime.Clock;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A part reads its shard's table and then its movers. A sensor may move again in between, as while a large part waits its turn. */
 @Tag("fast")
@@ -101,6 +104,35 @@ class QuickMovesTest {
                 .isNotEmpty();
     }
 
+    /** The donor of a merge answers before it, and the lower shard after it. That may even have been split again by then. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSensorThatMovesIntoTheRangeOfADonorWhichHasAnsweredIsMissed(boolean splitsAgain) {
+        List<ShardRange> shards = cluster.node().topology().shardsOf(KIND);
+        ShardRange donor = shards.get(1);
+        Sensor inDonor = sensors.stream()
+                .filter(sensor -> cellOf(sensor) < donor.toCell())
+                .max(Comparator.comparingLong(QuickMovesTest::cellOf))
+                .orElseThrow();
+        ShardPart early = part(inDonor, () -> {});
+        cluster.await(cluster.admin().changeSettings(settings -> settings.withShardSensors(1_000)));
+        cluster.await(cluster.admin().beginMerge(donor.group()));
+        cluster.runSeconds(3);
+        assertThat(contentsAt(inFirst).toCell()).isEqualTo(donor.toCell());
+        moveTo(inDonor.lat(), inDonor.lon());
+        if (splitsAgain) {
+            cluster.runSeconds(2);
+            assertThat(cluster.await(cluster.admin().splitBusiest(shards.size()))).isEqualTo(shards.size() - 1);
+            cluster.runSeconds(1);
+            assertThat(contentsAt(inFirst).toCell()).isLessThan(donor.toCell());
+        }
+        ShardPart late = part(TOWN, inFirst, donor.fromCell(), () -> {});
+
+        assertThat(List.of(late, early)).noneMatch(QuickMovesTest::listsIt);
+        assertThat(new Parts(List.of(late, early)).movesInDoubt(TOWN, roundNanos()))
+                .isNotEmpty();
+    }
+
     /** From the first sensor out of town, and then right across it at a latitude. */
     private Area routeTo(double lat) {
         List<Area.Point> line =
@@ -130,6 +162,10 @@ class QuickMovesTest {
     }
 
     private ShardPart part(Area area, Sensor held, Runnable meanwhile) {
+        return part(area, held, contentsAt(held).toCell(), meanwhile);
+    }
+
+    private ShardPart part(Area area, Sensor held, long toCell, Runnable meanwhile) {
         Clock real = cluster.clock("s0");
         Clock stalling = new Clock() {
             @Override
@@ -148,7 +184,7 @@ class QuickMovesTest {
                 TestCluster.everything().withArea(area),
                 0,
                 contents.fromCell(),
-                contents.toCell(),
+                toCell,
                 1_000,
                 PartRequest.NOW,
                 null,
