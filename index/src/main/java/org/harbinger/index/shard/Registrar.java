@@ -146,7 +146,8 @@ final class Registrar {
         }
         if (table.has(slot, SensorTable.FROZEN)) {
             Point place = point(row.getLat(), row.getLon());
-            // After a merge, a query may have had the new place's part from the donor, and a split may take the arrival away.
+            // After a merge, a query may have had the new place's part from the donor, and a split may take the arrival
+            // away.
             if (state.time.getRangeVersion() > 0) {
                 note(row.getId(), row.getVersion(), Step.STEP_DEPARTED, point(table.lat(slot), table.lon(slot)), place);
             }

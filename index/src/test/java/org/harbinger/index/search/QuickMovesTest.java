@@ -122,7 +122,8 @@ class QuickMovesTest {
         moveTo(inDonor.lat(), inDonor.lon());
         if (splitsAgain) {
             cluster.runSeconds(2);
-            assertThat(cluster.await(cluster.admin().splitBusiest(shards.size()))).isEqualTo(shards.size() - 1);
+            assertThat(cluster.await(cluster.admin().splitBusiest(shards.size())))
+                    .isEqualTo(shards.size() - 1);
             cluster.runSeconds(1);
             assertThat(contentsAt(inFirst).toCell()).isLessThan(donor.toCell());
         }

@@ -83,7 +83,8 @@ class MergeBesideOtherWorkTest {
     @ParameterizedTest
     @EnumSource
     void shouldIgnoreAControllerThatWakesAfterTheNextSplit(Step step) {
-        String leader = ShardReplicas.of(cluster, "s0").local(Topology.METADATA_GROUP).leader();
+        String leader =
+                ShardReplicas.of(cluster, "s0").local(Topology.METADATA_GROUP).leader();
         mergeUntil(step);
         cluster.machine(leader).pause();
         cluster.runSeconds(30);
@@ -180,7 +181,8 @@ class MergeBesideOtherWorkTest {
     }
 
     private void assertNoNumberFalls(String server) {
-        Rows rows = cluster.search(server, TestCluster.everything().withThresholds(0.9, 0)).rows();
+        Rows rows = cluster.search(server, TestCluster.everything().withThresholds(0.9, 0))
+                .rows();
         for (int row = 0; row < rows.size(); row++) {
             if (rows.hasReading(row)) {
                 assertThat(rows.seq(row)).isGreaterThanOrEqualTo(seqs.getOrDefault(rows.id(row), 0L));
