@@ -98,7 +98,7 @@ A split's remainder used to be thrown away at any registration, and built on the
 ## Checks
 
 105 runs of the burn with merges had the failures above. The last 49 of them passed, on one to eight servers, with 15 forced recoveries and 24 rescues. That was before the cures for seed 33000013 and for the recovery that went too far back, and is fewer than the few hundred seeds that such a change should get.
-Seed 33000013 was found in another run. `MergeTest` stages its cause, but the seed itself was not seen to pass. Nothing ran beside real servers of 0.4.0.
+Seed 33000013 was found in another run. It passes on that build with the cure, and `MergeTest` stages its cause. Nothing ran beside real servers of 0.4.0.
 
 ## What it costs
 
