@@ -26,16 +26,19 @@ Between Harbinger and the pollers it is. They share the searches, the truth and 
 But the choice of rival was not fair. On the guide's own example, the page said that Harbinger makes 1% of the contacts of an equal poller at light demand. That gain comes from reading at the moment of the search, which needs no forecast.
 Six searches an hour of ten docks, among 30, would cost about 2 contacts a dock that way, against Harbinger's 1.77. So the page now has a row for reading when asked.
 On coin tosses, which nothing can forecast, it showed Harbinger at 139% of that rival's contacts, where the old page said only "2% of those of a poller".
+On eight weeks of 304 recorded docks, at light demand, Harbinger made 1.24 contacts against that rival's 1.52, and both were wrong about 0.25% of the time. So there it saves a fifth, and not 98%.
+At heavy demand it made 3.27 against 18.87, and was wrong 0.71% of the time against 0.39%.
 
 ## What held
 
 - **The feed under faults.** Three servers and then four had 600 sensors in shards of 100. They met splits, a kill, a wiped disk, a pause, a kill of all, and a drain. Meanwhile sensors were moved, given another kind, removed and added again.
   Plain HTTP with random servers and page sizes, and the JavaScript client, each got all 28,185 acknowledged pushes, with no repeat, gap or falling `seq`. The command was killed every 8 to 14 s, and missed none.
+- A forced recovery of three real servers, and a restore into a new cluster, each gave the command one gap, and then the readings that there were.
 - Twelve bad requests, with damaged cursors and wrong keys among them, each got a clear refusal.
 - **An upgrade of one server from 0.4.0.** The feed and its keys get a 409 that names `upgrade finalize`, and work after it.
 - **MQTT.** The first steps of the tutorial, and the guides to MQTT and heartbeats, work as typed. No demo or deploy file runs a bridge. A message with no time gets a warning that names `--date-by-arrival`.
   A value behind an `offline` counts, live and in a backlog. Frames 1, 2, 4, 5 and 8 gave a loss of 3 in 7.
-- `savings` names the cause for an empty file, exchanged files, a range of NaN and unknown columns. It read two real lists of sensors.
+- `savings` names the cause for an empty file, exchanged files, a range of NaN and unknown columns. It read two real lists of sensors, gzipped JSON Lines with named columns, and 2.8 million recorded rows. It asks for the pattern of a date such as 07.01.2027.
 
 ## The tests that were changed
 
@@ -57,7 +60,8 @@ On coin tosses, which nothing can forecast, it showed Harbinger at 139% of that 
 
 ## What was not tried
 
-- On real servers: a forced recovery, a restore, a full disk, short retention, a foreign cursor, a true power cut and the Java client by itself. The existing tests of those were run.
-  The long run ended at its time limit before the recovery. Its last step, a backup, failed after two minutes at ten times overload, and its message was not kept.
+- On real servers: a full disk, short retention, a true power cut and the Java client by itself. The existing tests of those were run.
+  The long run ended at its time limit. Its last step, a backup, failed after two minutes at ten times overload, and its message was not kept. A smaller cluster's backup, also just after a kind's deletion, worked.
 - GBFS was only read, and no broker was made to overflow beyond the existing test.
-- `savings` on a large history, and on histories whose columns must be named. The table in [its entry](savings.md) has no figures for reading when asked.
+- The fixes were tested in simulation and on one server, and the long run was not repeated with them.
+- `savings` near its limit of 5,000 sensors. The table in [its entry](savings.md) has no figures for reading when asked.
