@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.harbinger.api.ClusterVersion;
 import org.harbinger.index.metadata.wire.ClusterEntry;
@@ -22,7 +23,7 @@ class StragglersTest {
             .mapToObj(n -> Heartbeat.newBuilder()
                     .setServer("s" + n)
                     .setVersion(ClusterVersion.RELEASE_0_5.number())
-                    .setCores(4)
+                    .setCores(4).setStarvedShare(0)
                     .setUsedCores(1))
             .toList();
     private Stragglers stragglers = new Stragglers(sim.observer().clock());
@@ -53,6 +54,41 @@ class StragglersTest {
         assertThat(afterASecond()).containsExactly("s0");
         useOnOthers(3.5f);
         assertThat(afterASecond()).isEmpty();
+    }
+
+    /** They report no starvation, however crowded the machine that they all share. */
+    @Test
+    void noServerIsCalledSlowBesideServersThatCannotMeasure() {
+        servers.forEach(server -> server.setVersion(ClusterVersion.RELEASE_0_5.number() - 1).clearStarvedShare());
+        servers.getFirst().setStarvedShare(0.5f);
+        List<Heartbeat> all = servers.stream().map(Heartbeat.Builder::build).toList();
+
+        assertThat(Stragglers.isStarved(all.getFirst(), all)).isFalse();
+    }
+
+    @Test
+    void whateverTheServersReportAtMostOneInFiveIsListedForEachCause() {
+        RandomGenerator random = sim.newRandom();
+        int listedSeconds = 0;
+        for (int second = 0; second < 5_000; second++) {
+            servers.get(random.nextInt(5))
+                    .setStarvedShare(random.nextInt(3) == 0 ? random.nextFloat() : 0)
+                    .setSyncMs(random.nextInt(3) == 0 ? random.nextFloat(100) : 1)
+                    .setUsedCores(random.nextFloat(4));
+            listedSeconds += afterASecond().size();
+
+            assertThat(cluster.getStarvedServersList()).hasSizeLessThan(2);
+            assertThat(cluster.getSlowDiskServersList()).hasSizeLessThan(2);
+        }
+        assertThat(listedSeconds).isGreaterThan(500);
+    }
+
+    @Test
+    void aServerThatHoversAtTheThresholdStaysListed() {
+        for (int second = 0; second < 300; second++) {
+            servers.getFirst().setStarvedShare(second % 10 == 0 ? 0.21f : 0.19f);
+            assertThat(afterASecond()).containsExactly("s0");
+        }
     }
 
     @Test
