@@ -29,7 +29,9 @@ class SpareRowsTest {
         assertThat(second.id(0)).isEqualTo("b");
         assertThat(second.hasReading(0)).isFalse();
         assertThat(second.lat(0)).isZero();
-        assertThat(SpareRows.take(90).cells()).isNotSameAs(memory);
+        Rows fresh = SpareRows.take(90);
+        assertThat(fresh.cells()).isNotSameAs(memory);
+        assertThat(fresh.capacity()).isEqualTo(96);
         assertThatThrownBy(() -> first.label(0)).isInstanceOf(IndexOutOfBoundsException.class);
         assertThatThrownBy(() -> first.id(0)).isInstanceOf(IndexOutOfBoundsException.class);
     }
