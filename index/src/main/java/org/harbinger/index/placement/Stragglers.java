@@ -58,7 +58,12 @@ public final class Stragglers {
 
     /** Whether a server is starved now, unlike most of {@code all}. A server of 0.4.0 does not measure that, and is left out. */
     public static boolean isStarved(Heartbeat server, Collection<Heartbeat> all) {
-        return busyShare(server) < BUSY && isOutlier(server, all.stream().filter(Heartbeat::hasStarvedShare).toList(), Heartbeat::getStarvedShare, STARVED_SHARE);
+        return busyShare(server) < BUSY
+                && isOutlier(
+                        server,
+                        all.stream().filter(Heartbeat::hasStarvedShare).toList(),
+                        Heartbeat::getStarvedShare,
+                        STARVED_SHARE);
     }
 
     private static boolean hasSlowDisk(Heartbeat server, Collection<Heartbeat> all) {

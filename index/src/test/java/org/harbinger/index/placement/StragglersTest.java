@@ -23,7 +23,8 @@ class StragglersTest {
             .mapToObj(n -> Heartbeat.newBuilder()
                     .setServer("s" + n)
                     .setVersion(ClusterVersion.RELEASE_0_5.number())
-                    .setCores(4).setStarvedShare(0)
+                    .setCores(4)
+                    .setStarvedShare(0)
                     .setUsedCores(1))
             .toList();
     private Stragglers stragglers = new Stragglers(sim.observer().clock());
@@ -59,7 +60,8 @@ class StragglersTest {
     /** They report no starvation, however crowded the machine that they all share. */
     @Test
     void noServerIsCalledSlowBesideServersThatCannotMeasure() {
-        servers.forEach(server -> server.setVersion(ClusterVersion.RELEASE_0_5.number() - 1).clearStarvedShare());
+        servers.forEach(server ->
+                server.setVersion(ClusterVersion.RELEASE_0_5.number() - 1).clearStarvedShare());
         servers.getFirst().setStarvedShare(0.5f);
         List<Heartbeat> all = servers.stream().map(Heartbeat.Builder::build).toList();
 

@@ -18,6 +18,8 @@ import org.harbinger.cluster.Group;
 import org.harbinger.index.ShardReplicas;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.shard.ShardMachine;
+import org.harbinger.knownbugs.KnownBug;
+import org.harbinger.protocol.Radio.Reply;
 import org.harbinger.sim.NetworkConditions;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -47,6 +49,50 @@ class DoubtedReadingsTest {
         Answer answer = searchAfterARefillThatOnlyTheLeaderApplied(Mode.TOP);
 
         assertThat(TestCluster.ids(answer)).containsExactly("d");
+    }
+
+    @Test
+    @KnownBug(
+            value = "a doubted sensor ranks by its earlier reading: journal/bugs/top-skips-a-new-match.md",
+            failsWith = "not found: ..near..")
+    void topSkipsNoNearerDockThatTheLeaderHasJustVerified() {
+        assertThat(topJustAfterTheLeaderVerifiedTheNearerDock(0)).containsExactly("near");
+    }
+
+    @Test
+    void aTopThatMayWaitDoesNotSkipIt() {
+        assertThat(topJustAfterTheLeaderVerifiedTheNearerDock(1_000)).containsExactly("near");
+    }
+
+    /** The leader is only late: its packets to the others take 30 ms from the moment that it has saved the reading. */
+    private List<String> topJustAfterTheLeaderVerifiedTheNearerDock(int waitMillis) {
+        Sensor near = Sensor.of("near", TestCluster.KIND, "north", 51.6, -0.12);
+        Sensor far = Sensor.of("far", TestCluster.KIND, "north", 51.601, -0.12);
+        cluster.await(cluster.registry().putAll(List.of(near, far)));
+        cluster.runSeconds(10);
+        cluster.reply = Reply.fresh(0);
+        cluster.demand(near);
+        cluster.runSeconds(10);
+        cluster.reply = Reply.fresh(20);
+        cluster.demand(far);
+        String leader = shard("s0").leader();
+        var table = ((ShardMachine) shard(leader).machine()).contents().table();
+        var _ = cluster.startSearch(leader, TestCluster.verifying(near));
+        assertThat(cluster.sim.runUntil(() -> table.value(table.slotOf("near")) == 20, Duration.ofSeconds(5)))
+                .isTrue();
+        cluster.sim
+                .network()
+                .setConditions(
+                        cluster.machine(leader),
+                        new NetworkConditions(Duration.ofMillis(30), Duration.ZERO, 0, 0, 0, Duration.ZERO));
+        assertThat(cluster.search(leader, TestCluster.verifying(near)).counts().verifiedMatch())
+                .isEqualTo(1);
+
+        Query top = Query.of(TestCluster.KIND, new Area.Circle(51.6, -0.12, 500), Range.atLeast(5), Mode.TOP);
+        Answer answer = cluster.search(
+                leader.equals("s0") ? "s1" : "s0", top.withLimit(1).withWaitMillis(waitMillis));
+        assertThat(answer.complete()).isTrue();
+        return TestCluster.ids(answer);
     }
 
     @Test
