@@ -62,7 +62,7 @@ The one whole replay was of the seed that had failed, 540216 of `harborline-day`
 | Before | 2.65 | 3.97 | 4.10 | 4.83 | 3.11 | 2.92% |
 | After | 2.71 | 4.06 | 4.41 | 4.82 | **3.20** | 2.64% |
 
-**So the gates cost 3% of the headline,** and air 8%, where the rig had shown 1%. We did not trace that. Air's errors come in lumps, which the quicker controller probably chases.
+**So the gates cost 3% of the headline,** and air 8%, where the rig had shown 1%. [It pays a debt that the old controller carried](a-price-that-stuck.md#why-air-rose-by-8).
 No other city has been replayed whole, and `SavingTest`'s seven towns still do not all pass.
 
 ## What is left

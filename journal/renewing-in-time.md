@@ -31,4 +31,4 @@ In `day-independent`, on two seeds that nothing was tuned on, the slowest of 300
 ## The target is still missed
 
 On the benchmark's calm rivers, the least payment spends the whole saving. In the rig, seeds 7101 and 7102 took 4.75 and 4.73 before both changes, and 4.77 and 4.75 after. A whole replay took 4.83 and 4.82, and the best baseline takes 4.74.
-What it buys there is a third fewer errors, which no gate needs. The held-out German gauges have room too, with a worst hour of 0.84. So a least payment of about 2.5 may meet both, and is the next thing to try.
+What it buys there is a third fewer errors, which no gate needs. The held-out German gauges have room too, with a worst hour of 0.84. So a least payment of about 2.5 may meet both, [and it did](a-price-that-stuck.md#rivers-a-least-payment-of-25).

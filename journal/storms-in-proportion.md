@@ -51,7 +51,9 @@ These have 80,000 sensors of all kinds, with 45,000 in the storm, so their targe
 Seed 43 then ran with quickly trained models, on the old planner and the kept one. The dearest minute went from 10,590 to about 7,900, where a calm one has about 5,000.
 Docks rejected 1.13% and 1.16%, and their calibration as the storm left went from 0.098 to 0.061.
 **But rivers' calibration in the storm went from 0.006 to 0.087, and air's in the first minute from 0.027 to 0.125.** The draft's run of that seed had 0.015 for rivers, and the rig's four storms showed no change.
-We did not trace it. The tighter budget may have starved a district. `storm-front` itself has not been run on these changes.
+We did not trace it. The tighter budget may have starved a district.
+
+`storm-front` itself then ran on 08fe3f7d. Its worst minute was **18,583** above the twin, and docks' calibration as it leaves was 0.010. [The results](../docs/results/storms.md#storm) have the rest.
 
 ### What failed
 

@@ -24,3 +24,5 @@ The test now asks it of twelve towns. Each row changes one thing, and was run on
 None passes, and no mean differs by more than chance, so none was kept. The failing towns err in opposite directions, so no fixed correction serves them all.
 
 [A fourth attempt](../storms-in-proportion.md#a-storms-first-minute), on 24 new towns, found that holding back unconfirmed turns makes half of the error in the unsure bins. It mended nothing.
+
+[A fifth](../following-a-front.md) found the front sooner, which lowered the errors as a storm leaves docks and air. The first minute is still outside it, because the first districts that a front reaches have no warning.

@@ -28,3 +28,5 @@ We did not keep that, since its effect on rising rivers was not measured. Doubli
 **Test.** `StormTest.theEndOfAStormOverBaysGivesBackWhatItTook`. Its two cases for every town are expected failures.
 
 Counting a district's doubt at 0.4 keeps all of the test's towns of air under their limit. [It was not kept](../storms-in-proportion.md#what-failed), since a storm where nobody asks was then found too late.
+
+[Better chosen sentinels](../following-a-front.md#what-failed) did not mend it either. That entry also shows how near the bias is to the limit of what the readings can tell.
