@@ -51,4 +51,4 @@ Profile that quarter, with five copies and with `replicas=3`. If the copies are 
 
 Are the five copies the cause? The same twenty servers with `replicas=3` would say, if we also record each thread's time. Five servers cannot, since each has 4 peers in place of 19, and one machine has no tunnel to pay for packets.
 
-That run has not been made, so the question is still open.
+That run has not been made. [Later runs](region.md) have the profile with five copies.

@@ -83,7 +83,43 @@ At 70,000 a second the query threads took 1.32 to 1.38 cores with it, and 1.35 t
 
 Clients' memory of places needed no change: with whole crews, relaying is under 1% of the query threads behind the Java client. Parts across crews, counts included, are under 2%, and the metadata's polls under 0.2%.
 
-## Hot places
+## Four cores for the server
 
-The most asked place has 13% of all queries. At 100,000 a second the busiest crew sent twice the bytes of the least busy, and held 17% fewer sensors. Its servers used 2.96 cores against 2.45, and the mean was 2.65.
-So perfect balance would gain about a tenth, and a place's five holders are not yet the limit.
+The third run had large shards, the mended collector and the balancer's changes. Each server had four cores of six, and the seed was the first run's. Half of its Java stages had the favourite holders. We did not check its answers.
+
+| Offered, a second | Whole | No-wait p50; p99, ms | The servers' cores |
+|---|--:|---|--:|
+| Java, 50,000 | 100% | 3.7; 26 | 42 |
+| 70,000, in eleven stages | 100% | 4.2 to 4.9; 31 to 99 | 45 |
+| 100,000, in four | 100% | 6.2 to 8.2; 39 to 110 | 53 |
+| 120,000, in two | 100%, 94% | 11, 26; 72, 617 | 56, 61 |
+| Plain HTTP, 40,000 | 98.8% | 10; 136, 375 | 44 |
+| 70,000 | 97.6% | 30; 557 | 52 |
+| 85,000 | 79% | 68; 1,250 | 54 |
+
+The network's own round trip was 2.4 ms, and 21 ms at the 99th percentile. At 40,000 by plain HTTP, the failures were about a fifth of one server's requests. Its host withheld 2.7 cores, and the plain load cannot avoid a server. It was never listed as starved.
+
+At 100,000 the busiest crew sent twice the bytes of the least busy, and held 17% fewer sensors. Its servers used 2.96 cores, against a mean of 2.65. **From that we concluded that hot places were not the limit, and the next seed showed that this was wrong.**
+
+## The last runs
+
+Three clusters of d9335d6b ran side by side, with a new seed. [The results](../docs/results/scale.md#twenty-million-sensors) have their figures. They kept the promises, and **were much worse than the third run:** 80% of 100,000 a second were whole, where all had been.
+The seed, the hosts and the build had all changed, and we did not separate them. These are the causes that we saw.
+
+1. **The busiest crew was full while the others had room.** On four-core machines its servers sent 73 to 91 MB a second each, and the other crews' about 30. Yet it held only 14% fewer sensors.
+   The balancer counts queries and sensors equally at every rate, and sees only the queries that were answered, so a full crew does not look as busy as it is. It also lets crews differ by a tenth, which is a fifth of a crew's sensors.
+2. **A starved server in a busy crew.** With four cores of six, the host withheld 2.4 cores from one server of that crew. Two others of it sent 150 MB a second each, and two more far less, though they were as busy. On four-core machines a second crew was full because one of its servers had lost 1.7 cores.
+3. **The loads were short of CPU too.** On the lead load of the four-core run, a seventh of the failures were the client's own, since it could not read its answers fast enough.
+
+In the run with four cores of six, the server that was killed for 10 s was not back 31 s after the kill. Its groups dropped it and took it back, in about 170 steps.
+
+All these runs together cost 399 core-hours.
+
+## What is left
+
+- **Weigh a crew by the CPU that it uses, and count refused queries.** At 100,000 a second that could move a hot crew's cold shards away, which frees up to a third of its cores. It is reasoned, and not tried.
+- **A sixth holder for a hot place,** if that is not enough.
+- **Plain HTTP gets 51% to 57% of the Java client's highest rate,** where the target is 70%. A relayed query costs about half as much again, in two more hand-overs between threads on each server, TLS, and rows that are coded twice. Fewer packets did not change that.
+  A query loop with its own connection to each peer would save the hand-overs, at the price of four times the connections.
+- **Gateways** take 2,000 to 2,600 packets a second each way on every server, for about 1,100 contacts. A receipt follows any reply within 500 ms, and could wait for longer.
+- Bays fail `tails` in these clusters, which are under a quarter of an hour old: twice as many sure forecasts are wrong as stated. It is 1.75 times on five servers that refused nothing, so overload is not the cause.
