@@ -96,6 +96,31 @@ class TileGridsTest {
         }
     }
 
+    /** A count looks again, at rows, when a shard is not current. By then the shard may be, and rows fill no grid. */
+    @Test
+    void aTileThatIsCountedAsAMajorityReturnsIsWholeOrRefused() {
+        cluster.register(300);
+        cluster.runSeconds(30);
+        cluster.settle();
+        cluster.sim.network().setDistances((from, to) -> from.equals(to) ? 0 : 15_000_000);
+        List<Integer> totals = new ArrayList<>();
+        for (int first = 0; first < 5; first++) {
+            List<String> lost = List.of("s" + first, "s" + (first + 1) % 5);
+            String asked = "s" + (first + 2) % 5;
+            lost.forEach(server -> cluster.machine(server).crash());
+            cluster.runSeconds(2);
+            lost.forEach(cluster::start);
+            for (int n = 0; n < 200; n++) {
+                var _ = cluster.startSearch(asked, gridOf(TOWN).withThresholds(0.5 + n / 500.0, 0))
+                        .thenAccept(answer -> totals.add(answer.counts().inScope()));
+                cluster.sim.runFor(Duration.ofMillis(10));
+            }
+            cluster.runSeconds(10);
+        }
+
+        assertThat(totals).hasSizeGreaterThan(100).containsOnly(300);
+    }
+
     private void keepMoving(int n, Random random) {
         var _ = cluster.node("s1")
                 .registry()
