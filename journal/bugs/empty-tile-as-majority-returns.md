@@ -4,7 +4,7 @@
 
 **Cause.** When one part of a count is not current, `ScopeSnapshot` looks again and asks for rows, to find stale copies. A part that lists rows fills no grid.
 If the shard had recovered by that second look, the count was complete, and its grid was the sum of no grids. A wide tile's count is shared, so it could be served for 8 s.
-Distance makes the second look take longer, which is probably why runs at one site had not met it.
+I first put it down to distance, which makes the second look take longer. But three servers on busy cores at one site then showed it too, once in 41 tiles.
 
 **Fix.** A tile takes no second look. It is refused, as it would have been a moment earlier.
 

@@ -12,7 +12,8 @@ DISASTERS = "loss", "recovered", "new cluster", "restored"
 
 
 def _cause(page: Event) -> str:
-    return str((page.get("error") or {}).get("gap", {}).get("cause"))
+    problem = page.get("error")  # It is a text if no reply came.
+    return str(problem.get("gap", {}).get("cause")) if isinstance(problem, dict) else ""
 
 
 def check(history: History, verdict: Verdict) -> None:
