@@ -49,6 +49,8 @@ A gap is a 410, and not a line or a header, so that a reader which knows nothing
 - **"Caught up" would mean that every acknowledged push had come.** A test with 1,500 sensors missed one push, which had met one of the planner's reads and was waiting for its number. The header now promises only what was in the feed.
 - **Limits for each shard would bound the disk.** They do, but at about 25 GB for two million sensors that push, where the Helm chart gives 20. A default must not stop writes, so each server now gives up its oldest files to leave a fifth of the room free.
 - **A new reader could start at the very oldest chunk.** On paper it is overtaken by the next trim of any shard. So chunks are dropped a little later than stated, and it starts at the stated limit.
+- **"A replica whose clock has passed the page needs no proof that it is current."** That held until shards could merge, since a merge adds readings from *before* the shard's clock. A reply's range was to show that, but a split at the same place gives the old range back.
+  In burn seed 22510002 a reader silently missed readings beside a failing disk, a merge and such a split. A staged case in `FeedTest` missed 40 of 80. The shortcut is deleted, so every read has a proof, which is usually a lease.
 
 ## Figures
 

@@ -35,16 +35,15 @@ record ReplicaFeeds(Host host, ServerClock clock, Replicas replicas, Supplier<To
         if (group == null || !(group.machine() instanceof FeedShard shard)) {
             return CompletableFuture.failedFuture(RetryDeadline.notYet("a shard has moved"));
         }
-        Supplier<CompletableFuture<Seen>> look =
-                () -> CompletableFuture.supplyAsync(() -> look(shard, request), group.loop());
+        // A replica that is behind may lack a donor's readings from before its clock. If the shard has split again at
+        // the same place, not even its range shows that.
         Supplier<CompletableFuture<Seen>> lookAtPresent =
-                () -> group.confirmState().thenCompose(_ -> look.get());
+                () -> group.confirmState().thenApplyAsync(_ -> look(shard, request), group.loop());
         if (request.getUntil() == 0) {
             return lookAtPresent.get().thenApply(ReplicaFeeds::outline);
         }
-        // Whatever a replica has applied is committed, so one whose clock is far enough needs no proof that it is
-        // current.
-        return look.get()
+        return lookAtPresent
+                .get()
                 .thenCompose(seen -> seen.view.clock() >= request.getUntil()
                         ? CompletableFuture.completedFuture(seen)
                         : close(request).thenCompose(_ -> lookAtPresent.get()))

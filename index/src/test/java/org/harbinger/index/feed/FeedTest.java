@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.harbinger.api.Family;
 import org.harbinger.api.FeedGap;
 import org.harbinger.api.FeedGap.Cause;
@@ -17,6 +18,7 @@ import org.harbinger.api.Sensor;
 import org.harbinger.index.Minorities;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.metadata.BackupMark;
+import org.harbinger.index.metadata.ShardRange;
 import org.junit.jupiter.api.Test;
 
 /** Paging, retention and gaps. */
@@ -98,6 +100,28 @@ class FeedTest {
 
         keepingUp.catchUp().assertHasAll();
         behind.catchUp(700).assertHasAll();
+    }
+
+    /** Burn seed 22510002. The stuck replica has the range that its shard has again, and a late clock, but not the donor's readings. */
+    @Test
+    void aReplicaThatMissedAMergeAndASplitHidesNoReading() {
+        TestCluster cluster = new TestCluster(18, 3);
+        FeedCity city = new FeedCity(cluster, 80);
+        Supplier<List<ShardRange>> shards = () -> cluster.node("s0").topology().shardsOf(TestCluster.KIND);
+        assertThat(shards.get()).hasSize(2);
+        ShardRange donor = shards.get().getLast();
+        FeedCity.Reader reader = city.reader(null).catchUp();
+        city.push(1);
+        city.reader(null).catchUp(); // This brings both clocks up to the last reading.
+
+        cluster.machine("s2").disk().setFailingSyncs(true);
+        cluster.await(cluster.node("s0").admin().beginMerge(donor.group()));
+        cluster.runSeconds(20);
+        assertThat(shards.get().getLast().group()).isNotEqualTo(donor.group());
+        assertThat(shards.get().getLast().fromCell()).isEqualTo(donor.fromCell());
+        reader.take(cluster.await(city.ask("s2", reader.cursor, FeedPage.MOST_READINGS, 0)));
+
+        reader.assertHasAll();
     }
 
     @Test
