@@ -50,7 +50,9 @@ A gap is a 410, and not a line or a header, so that a reader which knows nothing
 - **Limits for each shard would bound the disk.** They do, but at about 25 GB for two million sensors that push, where the Helm chart gives 20. A default must not stop writes, so each server now gives up its oldest files to leave a fifth of the room free.
 - **A new reader could start at the very oldest chunk.** On paper it is overtaken by the next trim of any shard. So chunks are dropped a little later than stated, and it starts at the stated limit.
 - **"A replica whose clock has passed the page needs no proof that it is current."** That held until shards could merge, since a merge adds readings from *before* the shard's clock. A reply's range was to show that, but a split at the same place gives the old range back.
-  In burn seed 22510002 a reader silently missed readings beside a failing disk, a merge and such a split. A staged case in `FeedTest` missed 40 of 80. The shortcut is deleted, so every read has a proof, which is usually a lease.
+  A staged case in `FeedTest` silently missed 40 readings of 80. The shortcut is deleted, so every read has a proof, which is usually a lease. We found this while reading the code for burn seed 22510002, and wrongly took it for that seed's cause.
+- **"A shard knows the time when it gets a reading."** In that seed a split's new shard numbered two waiting pushes in an entry with no time. Their chunk was dated 1970 and expired at once, so the reader got a gap. Such a chunk is now dated by its last stamp.
+  The burn excuses any gap in a seed whose plan has a disaster, even one that comes later. It failed only because an answer showed those readings after the gap.
 
 ## Figures
 

@@ -135,6 +135,7 @@ public final class FeedLog {
         list(Stream.concat(chunks.stream(), Stream.of(sealed)));
     }
 
+    /** A split's new shard can number waiting pushes before any entry has told it the time, which is then 0. */
     private Chunk seal(Records records, long atMillis) {
         int crc = ChunkFiles.checksum(records.view());
         long id = HashCommon.mix(HashCommon.mix(records.last() ^ HashCommon.mix(group)) + crc) | 1;
@@ -143,7 +144,7 @@ public final class FeedLog {
                 .setId(id)
                 .setSizeBytes(records.sizeBytes())
                 .setCrc32C(crc)
-                .setSealedAtMs(atMillis)
+                .setSealedAtMs(atMillis == 0 ? Stamps.millisOf(records.last()) : atMillis)
                 .build();
     }
 

@@ -102,7 +102,25 @@ class FeedTest {
         behind.catchUp(700).assertHasAll();
     }
 
-    /** Burn seed 22510002. The stuck replica has the range that its shard has again, and a late clock, but not the donor's readings. */
+    /** Burn seed 22510002. */
+    @Test
+    void aNewShardKeepsReadingsFromBeforeItsFirstEntryWithATime() {
+        TestCluster cluster = new TestCluster(1, 1);
+        long nowMillis = cluster.sim.nowMillis();
+        FeedLog log = cluster.node().feed().newLog(99);
+        log.follow(Stamps.ofMillis(nowMillis));
+        log.begin(0);
+        log.add(
+                new byte[] {'a'},
+                new Said(3, nowMillis, 1, FeedReading.Source.PUSH, FeedReading.Status.OK, false, false));
+
+        log.apply(log.trimming(cluster.node().topology().settings(), 1, nowMillis + 1_000));
+
+        assertThat(log.viewAfter(0).droppedThrough()).isZero();
+        assertThat(log.chunks()).hasSize(1);
+    }
+
+    /** The stuck replica has the range that its shard has again, and a late clock, but not the donor's readings. */
     @Test
     void aReplicaThatMissedAMergeAndASplitHidesNoReading() {
         TestCluster cluster = new TestCluster(18, 3);
