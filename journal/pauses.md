@@ -61,7 +61,9 @@ At 45,000 a second, but for the first row.
 | Promoting early, and a smaller young generation; two runs | 8.2; 6.2 | 13.5; 7.2 | 172 |
 | Promoting early, and the fixed threshold; two runs | | 6.3; 6.7 | 11.0 |
 
-The last row also has [the smaller changes](cost-of-a-query.md), and the first is [of another seed](../docs/results/speed.md).
+The last row also has [the smaller changes](cost-of-a-query.md), and the first is [of another seed](speed-before-the-pauses.md#f3a60bb8-beside-040).
+
+Three whole trials of 90a6e170 on a new seed, with shards of up to 100,000 sensors and their answers checked, then had p99s of 6.1, 7.5 and 5.6 ms at 45,000. None kept the bounds at 52,000.
 
 ## What a slow query waits for now
 

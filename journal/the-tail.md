@@ -116,5 +116,5 @@ We kept it, because a flood behind a pool of connections looks like a herd behin
 
 ## In the whole trial
 
-[Three runs in turn with 0.4.0](../docs/results/speed.md#beside-040), with the shipped flags and a sample of the answers checked, were much worse than the spells above. At 36,000 a second the no-wait p99 was 21 to 133 ms, where one spell here had 8.3.
+[Three runs in turn with 0.4.0](speed-before-the-pauses.md#f3a60bb8-beside-040), with the shipped flags and a sample of the answers checked, were much worse than the spells above. At 36,000 a second the no-wait p99 was 21 to 133 ms, where one spell here had 8.3.
 Those runs had heaps of 4 GB with no fixed young generation, no cache for the JVM, and spells of 30 s. We did not find which of these mattered, so the rate inside the bounds did not rise. [A later look](pauses.md) found the cause, and reversed what is said above of promoting early.
