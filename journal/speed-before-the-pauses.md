@@ -7,7 +7,7 @@ These were the published figures until [the collector's settings changed](pauses
 The *no-wait p99* is that of queries with `wait_ms=0`, and its bound is 10 ms. The two engines ran in turn, three times each, and a cell has every run.
 Every row but the first minute is of [warm servers](../lab/README.md#the-curve). A star marks a run in which the load called itself the limit, so that the latency is partly its own.
 
-![The no-wait p99 of Harbinger and Lucene against the queries sent each second](../docs/results/latency.svg)
+![The no-wait p99 of Harbinger and Lucene against the queries sent each second](latency.svg)
 
 | Engine | Queries a second | Timed for, s | No-wait p50, ms | No-wait p99, ms | Queries a core-second | Failed |
 |---|--:|--:|---|---|---|---|
