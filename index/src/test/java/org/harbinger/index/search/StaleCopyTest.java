@@ -80,9 +80,13 @@ class StaleCopyTest {
     void aTopDoesNotHaveItAtItsOldPlace() {
         cluster.runSeconds(30);
         cluster.settle();
-        cluster.search("s0", TestCluster.everything().withThresholds(1, 0).withWaitMillis(2_000));
         metadata = cluster.node().topology();
         ShardRange source = metadata.shardsOf(KIND).getFirst();
+        // The source's sensors stay unread, so its stale replica cannot rule them out.
+        sensors.stream()
+                .filter(sensor -> !shardOf(sensor).equals(source))
+                .forEach(sensor -> cluster.startSearch("s0", TestCluster.verifying(sensor)));
+        cluster.runSeconds(2);
         String behind = source.members().getLast();
         List<String> lost = source.members().subList(0, 2);
         Sensor old = sensors.stream()
