@@ -40,3 +40,17 @@ Two seeds failed, and both do so again when run alone.
 |---|---|---|
 | 31300048 | Ages about 7 s too young, in 860 rows | [A server that restarted inside a suspend](bugs/ages-after-wrong-clocks.md#a-restart-inside-a-suspend) was believed against it. Fixed. |
 | 31300194 | The cluster was not healthy in time. | A dead server was its zone's only one, and [such a zone keeps its places for ten minutes](returning-servers.md). Its groups had four copies meanwhile. Fixed. |
+
+## What came before each step
+
+The burn now prints the faults of the episode after which it needed the operator. These are the first such seeds on five or more servers in two small batches, of 9c1028c3 and 4a32ce7d. We read only those lines, and no trace.
+
+| Faults | Seeds | Fits |
+|---|---|---|
+| Three or four servers of a group lost or stopped within about a second | 33520001, 33520003, 22520002, 23520005 | Wait B |
+| Two lost, and a power cut of all a second later | 32510001 | Wait C |
+| Two disks wiped or old, beside a restart of all or the loss of zones | 32510003, 32510004, 33520007, 43520002 | Wait A, for more than one holder |
+| A wiped founder and a restart of all, beside another fault | 32510006, 33520006, 23520006 | Perhaps wait A |
+| One lost for good beside restarts, just as a zone's loss or slow disks ended | 43520003, 70520006 | **None, unless those groups had shrunk to three.** Trace these first. |
+
+The burn piles up to five faults into one episode, and the first three rows alone are well over 2% of the seeds.
