@@ -28,7 +28,7 @@ Comparing places exactly also withholds a reading after a move of under 10 m. Th
 
 ## `reject_below=0`
 
-A sensor under 0.1 was called a predicted match, so that every sensor had one of the brief's three labels. An app that shows predicted matches then showed the least likely sensors as matches.
+A sensor under 0.1 was called a predicted match, so that every sensor had one of the second promise's three labels. An app that shows predicted matches then showed the least likely sensors as matches.
 They are now `unchecked`, with their probability. The lab's check of labels no longer excuses them.
 
 ## `where` in OpenAPI

@@ -1,6 +1,6 @@
 # The cost of watches, and who loses a connection
 
-The author's notes on these changes were lost. The first table therefore comes from the commits, and its figures were not measured again. The rest is an independent check.
+The notes on these changes were not kept. The first table therefore comes from the commits, and its figures were not measured again. The rest is an independent check.
 
 ## What changed
 

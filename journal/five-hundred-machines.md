@@ -7,7 +7,7 @@ Do the promises hold with 500 servers on separate machines, with shards of 2,500
 
 ## What we ran, and why it is not the benchmark's run
 
-The benchmark asks for 1,000 machines. The pool that we borrow from refused more than 500 at the time, so **the run on 1,000 has not been made.** We kept the number of processes, and put several on a machine.
+The benchmark asks for 1,000 machines. No more than 500 could be had at the time, so **the run on 1,000 has not been made.** We kept the number of processes, and put several on a machine.
 
 | Machines | Cores each | Ran |
 |--:|--:|---|

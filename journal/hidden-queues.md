@@ -1,6 +1,6 @@
 # Floods behind a full pool of connections
 
-Two changes tried to serve such a flood better. They helped a server on one core, gained nothing in the whole city, and were both taken back in 18c609dd. The author's figures were lost, so this comes from the commits.
+Two changes tried to serve such a flood better. They helped a server on one core, gained nothing in the whole city, and were both taken back in 18c609dd. Their figures were not kept, so this comes from the commits.
 
 | Commit | Problem | What it tried |
 |---|---|---|

@@ -1,6 +1,6 @@
 # The promise check
 
-An independent check, by a model that wrote none of the product, holds real processes to a saved list of 78 promises (P1 to P78), taken from the brief and the
+An independent check, by a model that wrote none of the product, holds real processes to a saved list of 78 promises (P1 to P78), taken from the five guarantees and the other
 documents of aa481e6. Servers with default settings, the field and the Java client each run in a process of their own, on one machine. Python clients
 record all that they send and get back while servers are killed, paused, cut off, wiped and lost.
 The list, the driver and the checker are in [lab/promises](../lab/promises/README.md).
@@ -371,7 +371,7 @@ in a copy without the changes to removals and clocks. The rest were read.
 | `BackupTest` expects a damaged model to change nothing | Stricter | A restore that halts half-way is now in `InterruptedRestoreTest`. A cut file must still leave an unfinished restore unfinished. |
 | `WipedSurvivorTest` splits a helper | As strict | The steps and their order are the same. |
 | `read` in `StoredSampleAfterMoveTest` and `ForgottenMoveTest` counts the planner's reads | **Weaker**; mended | Any read in 292 s passed, so no search had to read a moved gauge, and its old sample did not have to come as late as 300 s. One call of 30 needed a change: the planner had read at 272 s, and a gauge that repeats its sample is left alone for 30 s. The mend keeps the old guard, and waits those 30 s only after such a read. |
-| A tester's script for [changes of the map](bugs/shard-goes-by-old-map.md) goes on after a 503 | As strict | A 200 during the cut meets the same checks. A 503 must say that the change is saved, and come again on a repeat. Those two are its evidence: its later searches follow a healed cut, so the shard has heard by then. The codes change 4 s into a cut and not 13 s, and again on the repeat. |
+| An independent check's script for [changes of the map](bugs/shard-goes-by-old-map.md) goes on after a 503 | As strict | A 200 during the cut meets the same checks. A 503 must say that the change is saved, and come again on a repeat. Those two are its evidence: its later searches follow a healed cut, so the shard has heard by then. The codes change 4 s into a cut and not 13 s, and again on the repeat. |
 
 ## Promises that the check never exercises, or barely
 

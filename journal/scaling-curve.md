@@ -42,5 +42,5 @@ At 60,000 a second a server used 0.78 cores for queries, 0.23 for its peers' net
 
 Does `harborline-region`, with ten times the sensors, keep its rate and the promises under faults? There the background work is ten times as large for each server, and no single machine has the memory for five copies of 20 million sensors beside their gateways and load.
 
-Before 1,000 machines are borrowed, `spread-power-cut` also needs a rehearsal on servers of one core each. Do five such holders carry the herd, and does the cluster return from the power cut when every server shakes hands and warms up at once?
+Before a run on 1,000 machines, `spread-power-cut` also needs a rehearsal on servers of one core each. Do five such holders carry the herd, and does the cluster return from the power cut when every server shakes hands and warms up at once?
 Sixty such servers do not fit on one machine without sharing cores.

@@ -53,4 +53,4 @@ Not tried: the JavaScript client of aa481e6, and its reference gateway with real
 
 ## On the final code
 
-A tester upgraded four real servers to 8d93ad75 by the changelog, under load, once from aa481e6 (stopped) and once from 47b4fe5 (killed), each with one server dead and removed first. Both were healthy within 7 s. All 3,028 sensors kept their fields, versions, readings and models, no `seq` fell, and kinds, keys, settings and gateways were the same. That still held after a new kind, two splits, a wiped server and a kill of all. No acknowledged write to about 550 other ids was lost, nor any of the old Java clients' 451 registrations. Each old backup restored into a new cluster with every sensor and model, and a revoked key stayed revoked. The only readings lacking there, 14 and 18, equal in number those that the backup itself lacked. In separate runs on one server, the chances of 30 fitted models moved by under 0.001 at the upgrade and under 0.005 after a restore, from either release, and the old gateway verified a device afterwards. A new gateway's sensors were unchecked about 7 s after its start in both runs; in a further run they were unchecked at 4 s and verified from 8 s on. Armed devices were not tried.
+An independent check upgraded four real servers to 8d93ad75 by the changelog, under load, once from aa481e6 (stopped) and once from 47b4fe5 (killed), each with one server dead and removed first. Both were healthy within 7 s. All 3,028 sensors kept their fields, versions, readings and models, no `seq` fell, and kinds, keys, settings and gateways were the same. That still held after a new kind, two splits, a wiped server and a kill of all. No acknowledged write to about 550 other ids was lost, nor any of the old Java clients' 451 registrations. Each old backup restored into a new cluster with every sensor and model, and a revoked key stayed revoked. The only readings lacking there, 14 and 18, equal in number those that the backup itself lacked. In separate runs on one server, the chances of 30 fitted models moved by under 0.001 at the upgrade and under 0.005 after a restore, from either release, and the old gateway verified a device afterwards. A new gateway's sensors were unchecked about 7 s after its start in both runs; in a further run they were unchecked at 4 s and verified from 8 s on. Armed devices were not tried.

@@ -36,7 +36,7 @@ A must do the same in both. If it serves, it breaks promises 2, 4 and 5 in the s
 | Forbid recovery from a minority, and restore a backup instead | It gives up everything since the backup, and the old cluster would still return beside the new one. |
 | Let a dead holder's claim expire | The recovery would have to refuse an older folder, by a wall clock across reboots. |
 
-So the customer's promises win. `ControlSeatsTest.shouldGoOnByItselfAfterAPowerCutBesideADeadSeat` is expected to fail.
+So the five promises win. `ControlSeatsTest.shouldGoOnByItselfAfterAPowerCutBesideADeadSeat` is expected to fail.
 
 ## What is left, and why no fix exists
 

@@ -1,6 +1,6 @@
 # A restore that is killed and abandoned can leave an empty built-in kind deleted
 
-**How it showed.** A tester found it on a real server, once, in an attempt to break [restore-changes-live-unit](restore-changes-live-unit.md). The restore of another cluster's backup was killed as it replaced `river-gauge`, and then abandoned. The kind was gone.
+**How it showed.** An independent check found it on a real server, once, in an attempt to break [restore-changes-live-unit](restore-changes-live-unit.md). The restore of another cluster's backup was killed as it replaced `river-gauge`, and then abandoned. The kind was gone.
 It had no sensors and no model, so nothing is lost. Running the restore again, or `kinds put`, adds it.
 
 **Cause.** A built-in kind that differs from the backup's is deleted and put again, in two calls. That was so for another family, and since that fix it is so for another unit, range or fault code.

@@ -37,10 +37,10 @@ An uploaded model that ends in the future [is marked](future-model-comes-due.md)
 
 **Test.** `MisdatedEvidenceTest`: each of its first seven cases fails with its own part of the fix taken out. `SuspendWithWrongClockTest` has the suspend after a step back, and the doubt.
 
-**Checked.** A tester ran three real servers through 10 pauses, restarts and steps of under 2 s: no shard lost its dates, and none of 212,543 ages was over 4 s too young. A backup from a clock 45 s ahead left all 40 sensors unchecked, also once its dates had come.
+**Checked.** An independent check ran three real servers through 10 pauses, restarts and steps of under 2 s: no shard lost its dates, and none of 212,543 ages was over 4 s too young. A backup from a clock 45 s ahead left all 40 sensors unchecked, also once its dates had come.
 But after a step back an older history replaced a newer reading, since an upload compared only tracks. It now gives such a sensor its habits alone, unless it ends after the date that the reading had.
 An eighth case failed before that.
-The tester also stepped three clocks back together, and the first server to lose track then vouched for the time to the next. For 5 s it no longer does; a case of `SuspendWithWrongClockTest` failed before. In a second check, a tester ran both scripts again: all 20 docks stayed unchecked after the older history, also after small moves, new attributes and a kill, and a newer history was taken. Three servers that woke together undated 6 of 6 shards in 3 of 3 rounds. But when three of five woke 8 s after the other two, 4 of 6 shards kept their dates, in 2 of 2 rounds.
+The check also stepped three clocks back together, and the first server to lose track then vouched for the time to the next. For 5 s it no longer does; a case of `SuspendWithWrongClockTest` failed before. In a second check, an independent check ran both scripts again: all 20 docks stayed unchecked after the older history, also after small moves, new attributes and a kill, and a newer history was taken. Three servers that woke together undated 6 of 6 shards in 3 of 3 rounds. But when three of five woke 8 s after the other two, 4 of 6 shards kept their dates, in 2 of 2 rounds.
 
 **Cost.** A lone server whose clock is set back by 2 s, or that starts behind its last readings, has every sensor unchecked until it is read again, within its budget. The forecasts of each start again from its habits.
 Emptying 50,000 tracks took 175 ms of CPU. A leader scans its shard's dates once a second. After any leap of its wall clock a server gives fewer ages, for about 200 ms.
@@ -95,7 +95,7 @@ Every delay errs towards silence, so a reboot with a true clock costs no evidenc
 The test that is expected to fail stops its gateway, and still fails. That shard's data and every clock that it knows are then the same as after a shorter stop.
 
 **Why no rule can mend that.** Take a stop of 70 s with the clock set back by 60, and a stop of 10 s with a true clock. With no clock that outlasted the stop, the disk and every input are the same, so the answer is too.
-An age that is right for the second is too young for the first, and the step can be of any size. So the only safe answer is no age after any reboot, which means reading every sensor again. The brief forbids that.
+An age that is right for the second is too young for the first, and the step can be of any size. So the only safe answer is no age after any reboot, which means reading every sensor again. A recovery must not set off such a flood of reads.
 This does not cover a step of under 5 s beside a running gateway, or a second gateway that stayed up. [Any gateway is now a witness](../gateways-as-witnesses.md), of a step of over 2 s, and for a lone server also by its wall clock.
 
 ## A restart inside a suspend

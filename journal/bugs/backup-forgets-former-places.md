@@ -1,6 +1,6 @@
 # A backup does not hold where a sensor was before
 
-**How it showed.** A tester, on real servers, moved 33 docks in several ways and restored a backup into a new cluster. 24 stayed unchecked, and 9 matched on their stored sample from before.
+**How it showed.** An independent check, on real servers, moved 33 docks in several ways and restored a backup into a new cluster. 24 stayed unchecked, and 9 matched on their stored sample from before.
 Those had either been removed when the backup was taken, and were registered elsewhere after the restore, or had moved 8.9 m before it and 8.9 m after it.
 
 **Cause.** A backup has [the time of a move](stored-sample-follows-move.md), but not the place where small moves began, and nothing of removed ids. To the new cluster such an id is a new sensor.

@@ -13,6 +13,6 @@ Forgetting the cache at each reading would make every forecast cost about a hund
 
 **Test.** `CachedRangesTest`. Without the fix its five seeds have reversals of 0.14 to 0.25. With only the part for uncached edges out, the four with more edges than the cache holds fail.
 
-**Checked.** A tester compared nested ranges for 40 s on a real server with 200 erratic docks, over 4 edges and then 15. None of 80,522 nests was out of order by over 0.01. On the last release, 104 of 78,685 were.
+**Checked.** An independent check compared nested ranges for 40 s on a real server with 200 erratic docks, over 4 edges and then 15. None of 80,522 nests was out of order by over 0.01. On the last release, 104 of 78,685 were.
 
 **Cost.** It should be small, and was not measured: up to eight more array reads where a forecast is made, and none where one is found in the cache. A moved line lags the model as its neighbour does.

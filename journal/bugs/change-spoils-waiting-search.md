@@ -1,6 +1,6 @@
 # While a server is down, a change to a gateway or a kind makes waiting searches incomplete
 
-**How it showed.** A tester found it on four real servers, in an attempt to break [shard-goes-by-old-map](shard-goes-by-old-map.md). One was dead and marked as down, and its replicas were all elsewhere.
+**How it showed.** An independent check found it on four real servers, in an attempt to break [shard-goes-by-old-map](shard-goes-by-old-map.md). One was dead and marked as down, and its replicas were all elsewhere.
 With a change every 0.6 s to an unrelated gateway, the kind or `quality_poll_s`, 138 of 226 searches that waited for reads came back with `complete: false`. Searches with no wait were all whole. Nothing was lost.
 
 **Cause.** While any server is down, such a change has the shards turn away searches that go by an older map (`ShardNotices.bind`). A search keeps the map that it began with (`Gathering`), so its look after the reads finds its shards missing.

@@ -1,6 +1,6 @@
 # A stored sample was verified if its device's clock was as far ahead as it was old
 
-**How it showed.** A tester, with a real server and the reference gateway, had devices sample once a minute and send that time, by a clock that was 20 s fast. Or the gateway's was 20 s slow. Of 1,644 that were read, 10 were verified on samples that were 21 s old.
+**How it showed.** An independent check, with a real server and the reference gateway, had devices sample once a minute and send that time, by a clock that was 20 s fast. Or the gateway's was 20 s slow. Of 1,644 that were read, 10 were verified on samples that were 21 s old.
 
 **Cause.** A time between the request and the reply counted as measured on request. That compares two wall clocks.
 
@@ -8,9 +8,9 @@
 
 **What failed first.** `Date: yesterday` made the first attempt throw, which an older test showed.
 
-**Test.** Three cases of `DeviceClockTest`, and `DeviceRadioTest.aTimeThatLooksLikeNowVerifiesNothingIfTheDevicesDateIsAhead`, fail without the fix. In three runs of the tester's script, none of 1,928 devices that were read was verified.
+**Test.** Three cases of `DeviceClockTest`, and `DeviceRadioTest.aTimeThatLooksLikeNowVerifiesNothingIfTheDevicesDateIsAhead`, fail without the fix. In three runs of the check's script, none of 1,928 devices that were read was verified.
 
-**Checked.** A tester reran the script with devices 20 s fast, and with the gateway 20 s slow: none of 1,262 that were read was verified. Ten devices with a right clock that measure on request still verified, and five whose `Date` was 20 s ahead of their `time` did not. The open case, a first reply with no `Date`, was not tried.
+**Checked.** An independent check reran the script with devices 20 s fast, and with the gateway 20 s slow: none of 1,262 that were read was verified. Ten devices with a right clock that measure on request still verified, and five whose `Date` was 20 s ahead of their `time` did not. The open case, a first reply with no `Date`, was not tried.
 
 **Cost.** A device that measures on request loses one verification after a reply with a stray time.
 

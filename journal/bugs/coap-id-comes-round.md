@@ -16,9 +16,9 @@ Waiting for an id would have sent probes past their deadlines. More source ports
 **Tests.** `SharedEndpointTest`, which was expected to fail, now passes; its reads may now be refused, so it catches that. `MessageIdsTest` floods one endpoint through six boots on a clock of its own. It fails with the refusal
 taken out, and with a new boot allowed earlier ticks. `ObserveTest.aProbeForWhichNoMessageIdIsFreeIsNotSentAndIsCalledBusy` fails without the refusal too.
 
-**Checked.** A tester put 4,000 sensors, half of them with `reports`, behind one scripted CoAP port, and had a real server verify them for five minutes while the gateway of 2d5ba659 was killed and restarted twice. None of 10,582 requests repeated an id within 247 s, and 3,997 sensors verified, each with a value that it had given. That is too few requests to use every id, so it checks the restarts more than the limit.
+**Checked.** An independent check put 4,000 sensors, half of them with `reports`, behind one scripted CoAP port, and had a real server verify them for five minutes while the gateway of 2d5ba659 was killed and restarted twice. None of 10,582 requests repeated an id within 247 s, and 3,997 sensors verified, each with a value that it had given. That is too few requests to use every id, so it checks the restarts more than the limit.
 
-**A bug in the fix.** A tester's reading found that the relay noted a new arm before the radio refused it, which revived an old arm that had been dropped. The relay now goes back to the old one after a `BUSY`.
+**A bug in the fix.** An independent check's reading found that the relay noted a new arm before the radio refused it, which revived an old arm that had been dropped. The relay now goes back to the old one after a `BUSY`.
 `RelayArmsTest.anArmThatTheRadioDidNotSendLeavesTheOldOneAsItWas` failed before that. Nobody has tried to break this part.
 
 **Left.** If the wall clock was stepped, or the machine suspended, between two starts of a gateway, the second starts at an unrelated id, as RFC 7252, 4.4 advises for every start. A sensor that is armed both before and after that restart,

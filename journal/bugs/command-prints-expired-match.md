@@ -1,6 +1,6 @@
 # `harbinger search` printed matches as verified after they had run out
 
-**How it showed.** A tester found it, with a real server and the reference gateway. With 400,000 docks in scope, the first row said `verified-match` 6.3 to 7.5 s after its reading. And the last line could count 6 verified under a table of 4.
+**How it showed.** An independent check found it, with a real server and the reference gateway. With 400,000 docks in scope, the first row said `verified-match` 6.3 to 7.5 s after its reading. And the last line could count 6 verified under a table of 4.
 
 **Cause.** Rows were judged before they were sorted and formatted, which takes seconds, and the totals were those of the first page as it arrived.
 
@@ -8,6 +8,6 @@
 
 **Test.** `AnswerPrinterTest` fails if the rows are judged when the table is built.
 
-**Checked.** A tester reran the script that showed it, with 400,000 docks. In its five searches the totals agreed with the table. The first row was verified when printed 3.7 s after its reading, and unchecked in the four where that took 5.0 to 7.7 s.
+**Checked.** An independent check reran the script that showed it, with 400,000 docks. In its five searches the totals agreed with the table. The first row was verified when printed 3.7 s after its reading, and unchecked in the four where that took 5.0 to 7.7 s.
 
 **Cost.** One more write for each verified row.

@@ -10,7 +10,7 @@
 
 **Test.** `RoundTripTest.aRowCommentedOutOfAnExportMakesNoNewSensor`, whose seven cases fail without the fix. `aTrueIdBesideItsUnmarkedTwinLoadsAgainOrOnRequest` guards the true ids.
 
-**Checked.** A tester commented the rows of 14 registered sensors out of a real server's export, with each of 22 marks, on 902762ad. The id `paris` was refused or skipped under 18 of them, and registered under `%`, `%% `, `// // ` and `//# `. `--'007`, `--é 1` and `//"#7"` were registered too, and with `name` as the first column a commented row renamed its sensor.
+**Checked.** An independent check commented the rows of 14 registered sensors out of a real server's export, with each of 22 marks, on 902762ad. The id `paris` was refused or skipped under 18 of them, and registered under `%`, `%% `, `// // ` and `//# `. `--'007`, `--é 1` and `//"#7"` were registered too, and with `name` as the first column a commented row renamed its sensor.
 
 **What remains.** In a cluster that lacks `paris`, the row is byte for byte the export of a sensor `//paris`, which must load. `aRowCommentedOutOfAnotherClustersExportIsRefused` is expected to fail.
 Likewise `# 1 Mill St,a,1,2`, a name that starts with `#` and a space, is byte for byte a row commented out in the manual's way. It stays a comment, which the summary counts.

@@ -25,7 +25,7 @@ An independent check read the new test, and found it as strict on the bug.
 
 **What remains.** An unquoted name that starts with `#` and a space, or with `##`, is a comment by the manual's rule. It is skipped with exit 0, and the summary counts it.
 
-**Checked.** A tester gave 2d5ba659 four files with a name first, in dry runs against one real server. `#1 Mill St`, alone or with an address of two lines, and the name `#` were refused by their id. `# 1 Mill St` was skipped and counted, as the manual says.
+**Checked.** An independent check gave 2d5ba659 four files with a name first, in dry runs against one real server. `#1 Mill St`, alone or with an address of two lines, and the name `#` were refused by their id. `# 1 Mill St` was skipped and counted, as the manual says.
 
 **Cost.** An unquoted id such as `#7` in the first column is now a comment. The summary says so. Where a name comes first, `#Closed,d9,...` makes the exit code 3, and stops a gateway that reads it as its devices, until a space follows the `#`.
 

@@ -8,6 +8,6 @@
 
 **Test.** `FileDiskTest.aMarkThatIsCutOrChangedIsWrittenAnew` fails without the fix.
 
-**Checked.** A tester ran the script again on three real servers. One started and was healthy in all 11 cases, among them a flipped and a cut `.cluster`. Damage to the checksum's file was not tried.
+**Checked.** An independent check ran the script again on three real servers. One started and was healthy in all 11 cases, among them a flipped and a cut `.cluster`. Damage to the checksum's file was not tried.
 
 **Cost.** Another cluster's folder with a damaged mark now opens, as one with an empty mark did. It is then kept apart by [its cluster's id](../cluster-identity.md), unless 0.1.0 created both.

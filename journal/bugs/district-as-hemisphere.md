@@ -13,6 +13,6 @@ The fix had caused it, and it was never released.
 **The second fix.** A single letter under such a name, and a word under `E/W`, still counted as a hemisphere; reading the code showed that. Now the cell's length plays no part.
 Such a column counts if a side stands between the two coordinates, as a GPS receiver writes them. Otherwise it refuses the file, but only where it disagrees with the number's sign. Four new cases of `EveryRowCountsTest.aFileThatYieldsNothingSureFails` fail without the fix.
 
-**Checked.** A tester gave 2d5ba659 three files with a letter that disagrees with the sign under `ew`, `NZ` or `Column1`, and dry runs refused each. One unlikely file was misread in a real import: under `lat,N/S,lon,district,East/West`, the `N` between the coordinates made `West` count as a hemisphere.
+**Checked.** An independent check gave 2d5ba659 three files with a letter that disagrees with the sign under `ew`, `NZ` or `Column1`, and dry runs refused each. One unlikely file was misread in a real import: under `lat,N/S,lon,district,East/West`, the `N` between the coordinates made `West` count as a hemisphere.
 
 **Cost.** Such a file loaded with aa481e6, and now needs its column renamed. So does a true hemisphere under `lat,lon,N/S,E/W`.

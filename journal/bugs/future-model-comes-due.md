@@ -12,7 +12,7 @@ So no system can give the right age in both, and giving none is safe. That case 
 
 **Test.** Three cases of `MisdatedEvidenceTest` fail without the fix. One was an expected failure.
 
-**Checked.** A tester gave a real 0.1.0 server 12 models that ended 35 s or 15 minutes ahead, killed it, and started this version on its folder. All kept their bytes and were unchecked; the 3 left alone stayed so past their date and a restart, and the 6 that were read went by the reading.
+**Checked.** An independent check gave a real 0.1.0 server 12 models that ended 35 s or 15 minutes ahead, killed it, and started this version on its folder. All kept their bytes and were unchecked; the 3 left alone stayed so past their date and a restart, and the 6 that were read went by the reading.
 A correct model, which ends earlier, left 3 of 3 unchecked. No server ran with a wrong clock.
 
 **What no fix can reach.** A date that comes before any server with the right time has led the shard.

@@ -9,8 +9,8 @@ for one taken on request, and so could verify a match. Any other was a minute to
 
 **Test.** `DeviceRadioTest.aStoredSampleIsNoYoungerForAStepBackOfTheGatewaysClock` failed before the fix.
 
-**Checked.** A tester set a real gateway's clock back by 60 s, and both stored samples that it then read kept their age. After a gain of 600 s both were verified: the steady clock ignored a gain too, so for 15 minutes after one it was behind and guarded nothing. It now takes every gain, unless that only undoes a step back.
-Three cases of `SampleClockTest` failed before. A second tester ran that script again, and then with five steps back and forth after the gain. No stored sample was verified, and the two that were read each time had ages of 62 s and 82 s.
+**Checked.** An independent check set a real gateway's clock back by 60 s, and both stored samples that it then read kept their age. After a gain of 600 s both were verified: the steady clock ignored a gain too, so for 15 minutes after one it was behind and guarded nothing. It now takes every gain, unless that only undoes a step back.
+Three cases of `SampleClockTest` failed before. A second check ran that script again, and then with five steps back and forth after the gain. No stored sample was verified, and the two that were read each time had ages of 62 s and 82 s.
 
 **Cost.** If the step put right a clock that was ahead, however briefly, replies that carry a time count as older by that much, and verify nothing, for up to 15 minutes more.
 

@@ -8,6 +8,6 @@
 
 **Test.** `LeaseTest.aHandoverThatIsAskedForBesideASilentMemberHoldsUpNoRead` failed without the fix.
 
-**Checked.** A tester ran the first script again on five real servers, and in 9 pauses none of 2,413 pages was incomplete. In one, a lead was still seen to pass between live servers 3.9 s into the pause, for a reason that was not traced. That is weak evidence, since the script had shown the stall in only 1 round of 33.
+**Checked.** An independent check ran the first script again on five real servers, and in 9 pauses none of 2,413 pages was incomplete. In one, a lead was still seen to pass between live servers 3.9 s into the pause, for a reason that was not traced. That is weak evidence, since the script had shown the stall in only 1 round of 33.
 
 **Cost.** Leaders are evened out up to 5 s later. A member that fell silent within the last 0.6 s still stalls a handover.

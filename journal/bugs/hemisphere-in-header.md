@@ -21,7 +21,7 @@
 **The second fix.** Parts of town have [their own file](district-as-hemisphere.md). A commented row of units under the header is heeded. A side that only a title or another comment states refuses the file until the header names one, and so does a side that only some of its repeated headers have.
 `Sud`, `Ouest` or `O` beside a positive number refuses its row. `EveryRowCountsTest` has cases of each, which fail without the fix. A title is understood only in English, and in a few usual wordings.
 
-**Checked.** A tester gave 33 files to 2d5ba659 and aa481e6 in dry runs, and nine to 2d5ba659 in real imports; a commented row of units was heeded. The side was passed over, with exit 0, for `33.861,S,70.611,W` under `lat,dir,lon,dir`, and for the comments "west positive, east negative" and "degrees west, e.g. 122.6". In dry runs, "Latitudes south of the equator have a - sign" refused a good file.
+**Checked.** An independent check gave 33 files to 2d5ba659 and aa481e6 in dry runs, and nine to 2d5ba659 in real imports; a commented row of units was heeded. The side was passed over, with exit 0, for `33.861,S,70.611,W` under `lat,dir,lon,dir`, and for the comments "west positive, east negative" and "degrees west, e.g. 122.6". In dry runs, "Latitudes south of the equator have a - sign" refused a good file.
 
 **Cost.** A column headed `(°W)` that has both signs used to load, and is now refused. So is a file with positive longitudes under a title such as "Western hemisphere", until its header says `(°E)`.
 

@@ -1,6 +1,6 @@
 # Import learnt three units unconverted, stored a wrong place, and refused four good files
 
-**How it showed.** Testers, on a real server. Histories under `# T/K`, `# air_temperature_K` and `# NO2 in nmol mol-1` were learnt unconverted, and the row `z,48,81,` was stored at 48, 81, all as on aa481e6.
+**How it showed.** Independent checks, on a real server. Histories under `# T/K`, `# air_temperature_K` and `# NO2 in nmol mol-1` were learnt unconverted, and the row `z,48,81,` was stored at 48, 81, all as on aa481e6.
 Files that aa481e6 loads were refused for `uncertainty (K)`, `in Kelvin Hall`, the footer `Version,2,2026` under a line of words, and a `lat_ref` of `48.0`.
 
 **Cause.** The three spellings were not known. A separator too many was passed over after any last coordinate. The refusals came from the fixes for [kelvin](kelvin-and-ppbv-missed.md), [second headers](footer-refuses-file.md) and [hemispheres](stated-side-still-passed-over.md).
@@ -19,6 +19,6 @@ Files that aa481e6 loads were refused for `uncertainty (K)`, `in Kelvin Hall`, t
 
 **Test.** Three cases of `EveryRowCountsTest.aFileGivesTheseSensors`, and five of `HistoryMeaningTest`, fail without the fix.
 
-**Checked.** A tester imported 16 histories and 8 files of places on a real server, beside aa481e6. All six remarks with another unit stopped the file, and nine of ten harmless ones did not; the tenth names both `temp_c` and `temp_f`. `z,48,81,` was refused, and three other rows with whole numbers were stored rightly.
+**Checked.** An independent check imported 16 histories and 8 files of places on a real server, beside aa481e6. All six remarks with another unit stopped the file, and nine of ten harmless ones did not; the tenth names both `temp_c` and `temp_f`. `z,48,81,` was refused, and three other rows with whole numbers were stored rightly.
 
 **Cost.** A history of temperatures whose comment lists both `temp_c` and `temp_f` needs `--convert 1` if its own column states no unit.

@@ -1,6 +1,6 @@
 # An interrupted restore left a gateway paused
 
-**How it showed.** It was a tester's lead, and another tester showed it on a real server. The restore of a cluster's own backup was killed after it had added a gateway. The next run exited with 0 and left it paused, in 2 runs of 3.
+**How it showed.** It was an independent check's lead, and another check showed it on a real server. The restore of a cluster's own backup was killed after it had added a gateway. The next run exited with 0 and left it paused, in 2 runs of 3.
 
 **Cause.** The gateway was added paused, and resumed by a second request. The next run did not lack it, and so left it alone.
 
@@ -10,8 +10,8 @@
 
 **Test.** `InterruptedRestoreTest.anOwnBackupsGatewayRunsThoughTheRestoreStoppedRightAfterAddingIt` fails without the fix.
 
-When the tester's script was run again, none of 3 stayed paused.
+When the check's script was run again, none of 3 stayed paused.
 
-**Checked.** A tester reran the script that showed it, on a real server. In 3 restores that were killed and run again, no gateway stayed paused.
+**Checked.** An independent check reran the script that showed it, on a real server. In 3 restores that were killed and run again, no gateway stayed paused.
 
 **Cost.** None.

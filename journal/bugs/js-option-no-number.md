@@ -1,6 +1,6 @@
 # The JavaScript client blamed the servers for an option that was no number
 
-**How it showed.** A tester's lead, which a test confirmed: a client with `timeoutMs: "3s"` could be made, and the tester saw it fail with "no server answered in time".
+**How it showed.** An independent check's lead, which a test confirmed: a client with `timeoutMs: "3s"` could be made, and the check saw it fail with "no server answered in time".
 
 **Cause.** The option became NaN, and so did each request's deadline.
 
@@ -10,7 +10,7 @@
 
 **Test.** "an option that is no number is refused by name", in `client.test.js`, fails without the fix.
 
-**Checked.** A tester gave nine values to each of the two options, with real servers. `"3s"`, `NaN` and `{}` are a `TypeError`, and `"800"` works. A `timeoutMs` of `null`, `""` or -1 is still taken, and a search with no wait then fails with "no server answered in time", as on aa481e6.
+**Checked.** An independent check gave nine values to each of the two options, with real servers. `"3s"`, `NaN` and `{}` are a `TypeError`, and `"800"` works. A `timeoutMs` of `null`, `""` or -1 is still taken, and a search with no wait then fails with "no server answered in time", as on aa481e6.
 
 **Cost.** None is known.
 

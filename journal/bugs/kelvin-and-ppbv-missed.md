@@ -1,6 +1,6 @@
 # Kelvin and ppbv in a comment were passed over
 
-**How it showed.** A tester, on a real server, had histories under `# NO2 (ppbv)` and `# Temp [K]` learnt unconverted, with exit 0. aa481e6 does the same.
+**How it showed.** An independent check, on a real server, had histories under `# NO2 (ppbv)` and `# Temp [K]` learnt unconverted, with exit 0. aa481e6 does the same.
 
 **Cause.** Neither unit was known.
 
@@ -11,6 +11,6 @@ The advice for a temperature was a factor alone, which cannot be right. It now g
 
 **Test.** Ten new cases of `HistoryMeaningTest` fail without the fix.
 
-**Checked.** A tester imported 32 histories into a real server with 1bc00374. Of 13 in another unit, ten were refused, while `# T/K`, `# air_temperature_K` and `# NO2 in nmol mol-1` still loaded unconverted. Of 19 sound ones, three that aa481e6 loads now need `--convert 1`: those with `uncertainty (K)`, `in Kelvin Hall` and `Readings in K Street`.
+**Checked.** An independent check imported 32 histories into a real server with 1bc00374. Of 13 in another unit, ten were refused, while `# T/K`, `# air_temperature_K` and `# NO2 in nmol mol-1` still loaded unconverted. Of 19 sound ones, three that aa481e6 loads now need `--convert 1`: those with `uncertainty (K)`, `in Kelvin Hall` and `Readings in K Street`.
 
 **Cost.** `# Values (K)` stops a history of any kind that is not in kelvin, until it is given `--convert`.

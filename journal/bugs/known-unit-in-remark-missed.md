@@ -1,6 +1,6 @@
 # A known unit in a comment was passed over
 
-**How it showed.** A tester, on a real server, had histories learnt unconverted, with exit 0, under `# Units: mg m-3`, `# Unit of measure: ppb`, `# unit: 'cm'`, `# Level/cm`, `# Stage (ft-NAVD88)`, `# Level [cm+NAP]` and `# UOM: FT`. aa481e6 does the same.
+**How it showed.** An independent check, on a real server, had histories learnt unconverted, with exit 0, under `# Units: mg m-3`, `# Unit of measure: ppb`, `# unit: 'cm'`, `# Level/cm`, `# Stage (ft-NAVD88)`, `# Level [cm+NAP]` and `# UOM: FT`. aa481e6 does the same.
 
 **Cause.** A remark was cut into words at spaces and a few marks, so a unit was split in two or left joined to its neighbour. Few words announced one.
 
@@ -9,10 +9,10 @@
 
 **What failed first.** The first attempt refused `The 'foot' of the hill`, `PPM visit` and `cmod`. Made-up titles showed that before it was committed.
 
-**Test.** New cases of `HistoryMeaningTest.aUnitThatOnlyARemarkStatesNeedsAFactor`, of which 13 fail without the fix. The tester's script passes on a real server.
+**Test.** New cases of `HistoryMeaningTest.aUnitThatOnlyARemarkStatesNeedsAFactor`, of which 13 fail without the fix. The check's script passes on a real server.
 
-**Checked.** A tester imported the 7 files that showed it and their 2 controls into a real server, and all were refused. Of 17 more remarks with another unit, 15 were refused. `# NO2 (ppbv)` and `# Temp [K]` were learnt unconverted, 3 times of 3.
+**Checked.** An independent check imported the 7 files that showed it and their 2 controls into a real server, and all were refused. Of 17 more remarks with another unit, 15 were refused. `# NO2 (ppbv)` and `# Temp [K]` were learnt unconverted, 3 times of 3.
 
-**What remains.** A unit after a number, as in the tester's `# Gauge 4711 cm`, is taken for an amount, like "zero at 350 cm". Remarks are free text, so other wordings may be missed too.
+**What remains.** A unit after a number, as in the check's `# Gauge 4711 cm`, is taken for an amount, like "zero at 350 cm". Remarks are free text, so other wordings may be missed too.
 
 **Cost.** A history in ug/m3 whose remarks name only ppb, for something else, needs `--convert 1`.

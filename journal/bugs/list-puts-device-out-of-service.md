@@ -1,6 +1,6 @@
 # One entry of a list rejected a working device
 
-**How it showed.** A tester found it with the reference gateway, in an attempt to break [working-device-out-of-service](working-device-out-of-service.md). A dock with `"enabled": [true, true, false]` or `"disabled": [1, 4]` was rejected with probability 0.
+**How it showed.** An independent check found it with the reference gateway, in an attempt to break [working-device-out-of-service](working-device-out-of-service.md). A dock with `"enabled": [true, true, false]` or `"disabled": [1, 4]` was rejected with probability 0.
 
 **Cause.** Each entry of a list was taken for a plain answer about the whole device.
 
@@ -8,6 +8,6 @@
 
 **Test.** Five cases of `MoreRemarksTest.aMemberThatIsNoPlainYesOrNoOnlyRaisesDoubt` fail without the fix.
 
-**Checked.** A tester sent the script's 8 replies and 4 more lists through the reference gateway. Only `"status": ["out of service"]` rejected a device, and rightly.
+**Checked.** An independent check sent the script's 8 replies and 4 more lists through the reference gateway. Only `"status": ["out of service"]` rejected a device, and rightly.
 
 **Cost.** None.

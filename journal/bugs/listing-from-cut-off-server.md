@@ -15,9 +15,9 @@ A cursor may now hold twice as many pins as its kind has shards; [more](edited-c
 
 **Test.** `ListingFromCutOffServerTest`. Without the fix, its first case got the check's 503. The second takes a cursor with 5 kB of movers to the cut-off server. Both passed on six more seeds, before the change below.
 
-**Checked.** A tester cut off one of five real servers, and all 9 listings went on everywhere. With two cut off together, 9 of 36 got the 503: one confirmation was then enough, and came from the partner.
+**Checked.** An independent check cut off one of five real servers, and all 9 listings went on everywhere. With two cut off together, 9 of 36 got the 503: one confirmation was then enough, and came from the partner.
 Now all keepers must confirm, if a long cursor can stand in. `alsoIfAnotherKeeperIsCutOffWithIt` failed before that.
-A tester cut off one of five real servers, and all 21 listings that began there went on elsewhere; so did 14 from a cut-off server of three with about 145 shards, with cursors of up to 4,850 letters, over HTTP/1.1 and HTTP/2. With two of five cut off together, 10 of 58 got a 503, because the partner had confirmed the pins. Once all keepers had to confirm, 45 of 45 went on, 36 of them from a cut-off pair.
+An independent check cut off one of five real servers, and all 21 listings that began there went on elsewhere; so did 14 from a cut-off server of three with about 145 shards, with cursors of up to 4,850 letters, over HTTP/1.1 and HTTP/2. With two of five cut off together, 10 of 58 got a 503, because the partner had confirmed the pins. Once all keepers had to confirm, 45 of 45 went on, 36 of them from a cut-off pair.
 
 **What was left.** A listing that is too large for such a cursor still depends on the server that began it if it is incomplete, and on one of two if it is whole. Refusing the incomplete page too would leave a server without a majority unable to list a large kind.
 The fault in that was the 503: it told the app to try again, for as long as the cut lasted. Such a cursor now gets a 410 as soon as another keeper answers that it lacks the pins, and the app starts again from the first page.

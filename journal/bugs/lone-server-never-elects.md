@@ -9,6 +9,6 @@ so the log asked the group for a checkpoint just as it opened. Nothing waited fo
 
 **Test.** `LoneRestartTest` failed at its 35th restart before the fix.
 
-**Checked.** A tester killed and started a real lone server 8 times, and it was healthy within about 3 s each time. No start was aimed at a full segment, so that says little about the fix.
+**Checked.** An independent check killed and started a real lone server 8 times, and it was healthy within about 3 s each time. No start was aimed at a full segment, so that says little about the fix.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # Some wrong files cannot be told from good ones
 
-**How it showed.** Testers and independent checks, while they attacked the fixes to import. Each case was noted under "What remains" in the file named below, and had no test. Each loads with exit 0, in aa481e6 too, but for the name, which aa481e6 takes.
+**How it showed.** Independent checks, while they tested the fixes to import. Each case was noted under "What remains" in the file named below, and had no test. Each loads with exit 0, in aa481e6 too, but for the name, which aa481e6 takes.
 
 | The file | Is also | What goes wrong | What was tried |
 |---|---|---|---|

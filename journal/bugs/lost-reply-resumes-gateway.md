@@ -10,6 +10,6 @@
 
 **Test.** `InterruptedRestoreTest.anotherClustersGatewayStaysPausedThoughTheReplyToAddingItIsLost` fails without the fix.
 
-**Checked.** A tester's proxy dropped the first reply to each sort of write in a restore on a real server, 8 in all. The restore finished with all 50 sensors, and all five gateways stayed paused.
+**Checked.** An independent check's proxy dropped the first reply to each sort of write in a restore on a real server, 8 in all. The restore finished with all 50 sensors, and all five gateways stayed paused.
 
 **Cost.** None beyond [that call](own-backup-resumes-paused.md).

@@ -36,7 +36,7 @@ A simulated folder made of the files that were set aside opened, and after a rec
 
 **Test.** `shouldWaitForASurvivorWhoseCopiesHadAllBeenReplaced` fails with only the wait taken out, and `shouldWaitForASurvivorThatHeldTheMapOnlyForAWhile` with only the upkeep of the list. `PowerCutTest` has the cases that must not wait.
 
-**Checked.** A tester wrote off two of three real servers that had dropped the third, and started them while it was away, with one's `map.cache` damaged. In that one run they waited and refused a write, and both sensors were there once the survivor was back. A survivor that had been replaced was not tried.
+**Checked.** An independent check wrote off two of three real servers that had dropped the third, and started them while it was away, with one's `map.cache` damaged. In that one run they waited and refused a write, and both sensors were there once the survivor was back. A survivor that had been replaced was not tried.
 
 **Cost.** A power cut beside a dead server that held the map, and was not removed, needs one command.
 

@@ -21,12 +21,12 @@ Tries cannot be counted, so now each probe and each report of such a sensor also
 An hour is therefore within the budget, or holds nothing but the old arm's own tries and one probe to end it. `Close.pays_for_old_arm` marks the entries that apply so. The narrowing is out of the guarantee again.
 
 `LoweredBudgetOnALossyRadioTest` counts every contact from the acknowledgement on, for each budget from 1 to 29; its three cases failed before. `SharedBudgetTest` drives the arithmetic with both sorts of device. Sending a cancel first, and
-a new arm only at the read after, changed no case and was dropped. **Checked.** A tester armed 11 scripted CoAP docks through a real server and gateway of 2d5ba659, lowered ten budgets, killed the server once, and asked to verify for 340 s. The nine at 20 or less had one report or one cancel and then no contact, also after a removal, a move, a pause or a change of kind; the one at 29 was armed again after 259 s. No whole hour and no lossy radio was tried.
+a new arm only at the read after, changed no case and was dropped. **Checked.** An independent check armed 11 scripted CoAP docks through a real server and gateway of 2d5ba659, lowered ten budgets, killed the server once, and asked to verify for 340 s. The nine at 20 or less had one report or one cancel and then no contact, also after a removal, a move, a pause or a change of kind; the one at 29 was armed again after 259 s. No whole hour and no lossy radio was tried.
 
-**A third gap, after a restore.** A tester suspected it from reading that fix. A restore into a new cluster took a forgotten arm to be for the present budget, so it was neither dropped nor paid for: one dock had 19 contacts under a budget of 10.
-The leader now takes such an arm to be for 30, if the sensor has `reports`. `LoweredBudgetOnALossyRadioTest.shouldKeepThemThroughARestoreThatHasLostTheLedgersAndTheArmsBudgets` failed before that. **Checked.** A tester had a real server and gateway of 0.1.0 arm 12 scripted CoAP docks, upgraded the server, changed no budget, and asked to verify for 345 s. Six reported: those at 28, 26, 20 and 12 were rejected and not read again in that time, the one at 29 was rejected and read after 147 s, and the one at 30 was acknowledged and read after 6 s. That is the cost below. No restore, whole hour or busy radio was tried.
-On 902762ad a tester lowered 2,563 armed docks behind one CoAP port that was at its limit of message ids, and 238 behind a gateway registered at 20 times its rate: all 767 reports, sent from 3.2 s on, were rejected, and in 90 s and 300 s only one dock passed its budget, with 2 contacts under 1.
-The tester also lowered 72 docks, failed the first cancel of 48, and restored them into a new cluster: in 2,750 s budgets of 7 to 28 held, but the four with `reports` at 6 whose cancel had failed had 7 contacts, as did four with `reports` off in a second run.
+**A third gap, after a restore.** An independent check suspected it from reading that fix. A restore into a new cluster took a forgotten arm to be for the present budget, so it was neither dropped nor paid for: one dock had 19 contacts under a budget of 10.
+The leader now takes such an arm to be for 30, if the sensor has `reports`. `LoweredBudgetOnALossyRadioTest.shouldKeepThemThroughARestoreThatHasLostTheLedgersAndTheArmsBudgets` failed before that. **Checked.** An independent check had a real server and gateway of 0.1.0 arm 12 scripted CoAP docks, upgraded the server, changed no budget, and asked to verify for 345 s. Six reported: those at 28, 26, 20 and 12 were rejected and not read again in that time, the one at 29 was rejected and read after 147 s, and the one at 30 was acknowledged and read after 6 s. That is the cost below. No restore, whole hour or busy radio was tried.
+On 902762ad an independent check lowered 2,563 armed docks behind one CoAP port that was at its limit of message ids, and 238 behind a gateway registered at 20 times its rate: all 767 reports, sent from 3.2 s on, were rejected, and in 90 s and 300 s only one dock passed its budget, with 2 contacts under 1.
+The check also lowered 72 docks, failed the first cancel of 48, and restored them into a new cluster: in 2,750 s budgets of 7 to 28 held, but the four with `reports` at 6 whose cancel had failed had 7 contacts, as did four with `reports` off in a second run.
 With a restart in place of the restore, none of 72 was over its budget in 2,668 s.
 
 **What no server can do.** From 30, these are the least budgets that are sure to be kept in the hour after the change:

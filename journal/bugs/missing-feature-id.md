@@ -16,6 +16,6 @@
 
 **The second fix.** `NA` may be either, so the row is still refused, but the message names a way on that works in every format and needs no editing: `--allow-id NA`. `EveryRowCountsTest.aWordForAMissingValueIsAnIdOnRequest` has CSV and JSON, and fails if the option is not heeded.
 
-**Checked.** A tester gave 2d5ba659 a CSV and a GeoJSON file with `--allow-id NA`, in dry runs against one real server. `NA` was taken in both, also with `--id-prefix`. The rows with `NULL` and with a null `station_id` were still refused.
+**Checked.** An independent check gave 2d5ba659 a CSV and a GeoJSON file with `--allow-id NA`, in dry runs against one real server. `NA` was taken in both, also with `--id-prefix`. The rows with `NULL` and with a null `station_id` were still refused.
 
 **Cost.** GeoJSON whose ids are the features' own is parsed twice as often. Not timed.

@@ -9,7 +9,7 @@ Paying an hour on arrival, as the finder suggested, would only move the hour: th
 
 **Test.** `LoweredBudgetTest.shouldPayForAReportAfterAMoveToAnotherShard`, which fails without the fix.
 
-**Checked.** A tester ran the reproduction once more, on three real servers. None of the 6 docks that had moved far and reported was read in the 40 s after it was resumed, and none of 21 others.
+**Checked.** An independent check ran the reproduction once more, on three real servers. None of the 6 docks that had moved far and reported was read in the 40 s after it was resumed, and none of 21 others.
 
 **Left.** A report in the seconds before the drop still goes to the former shard, and counts among [the tries that nobody hears](lowered-budget.md). So do all of them behind a gateway that is not built on `Relay` and lacks the new rule.
 

@@ -9,6 +9,6 @@ It took no such count in between, and one within 0.4 s of that moment.
 
 **Test.** `CountAfterClockStepTest` failed without the fix.
 
-**Checked.** A tester set a real server's wall clock back by 3 s, registered a sensor, and counted again 3.1 s after the count before. All 4 such counts had the sensor, as did one after a step ahead and one with no step. The script was not run without the fix.
+**Checked.** An independent check set a real server's wall clock back by 3 s, registered a sensor, and counted again 3.1 s after the count before. All 4 such counts had the sensor, as did one after a step ahead and one with no step. The script was not run without the fix.
 
 **Cost.** None.

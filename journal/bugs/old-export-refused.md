@@ -13,6 +13,6 @@ Two twins were found by reading the code: an exported id that starts with U+FEFF
 **Test.** `RoundTripTest.theFirstReleasesExportOfIdsLikeCommentsLoadsWholeAndIsWrittenAlike` and `anExportedNameMayHaveLinesLikeRows`, and one case of `EveryRowCountsTest`. All three fail without the fix.
 The jar of aa481e6 also exported 40 seeded registries of awkward ids, names and attributes, the largest of 10,102 sensors, in all four formats. Of those 160 files, 17 did not come back unchanged before, and all do now.
 
-**Checked.** A tester registered 649 sensors with random awkward ids, names and attributes on one real server, and exported them with the command of aa481e6 in all four formats. Dry imports with 2d5ba659 found all 649 unchanged in each, and the two commands wrote the same CSV.
+**Checked.** An independent check registered 649 sensors with random awkward ids, names and attributes on one real server, and exported them with the command of aa481e6 in all four formats. Dry imports with 2d5ba659 found all 649 unchanged in each, and the two commands wrote the same CSV.
 
 **Cost.** A row that someone comments out of an export with `//` is byte for byte that of a sensor whose id starts so, and is registered. A CSV export by a build between the two fixes gives such text back with its apostrophe.

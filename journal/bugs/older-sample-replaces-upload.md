@@ -1,6 +1,6 @@
 # An older stored sample replaced an uploaded history's last reading
 
-**How it showed.** A tester, on real servers, uploaded a model that ended 1 s ago at 1. The gauge then answered with its sample of 5 minutes ago, 40. The estimate became 42.3, and a search listed the gauge at 0.84.
+**How it showed.** An independent check, on real servers, uploaded a model that ended 1 s ago at 1. The gauge then answered with its sample of 5 minutes ago, 40. The estimate became 42.3, and a search listed the gauge at 0.84.
 
 **Cause.** A sample was news if it was later than the sensor's last reading, and an upload does not move that.
 
@@ -9,8 +9,8 @@ A history that ends over a minute after the probe began, or that is marked as ou
 
 **What failed first.** The first attempt passed.
 
-**Test.** Two cases of `HistoryAndSampleTest` fail without the fix. In the tester's script all 5 gauges now stay rejected.
+**Test.** Two cases of `HistoryAndSampleTest` fail without the fix. In the check's script all 5 gauges now stay rejected.
 
-**Checked.** A tester uploaded models on three real servers. An older sample left 3 of 3 docks rejected, and a later one was taken in 3 of 3. A stored "out of service" from ten minutes before the history's end still rejected 3 of 3, in one run.
+**Checked.** An independent check uploaded models on three real servers. An older sample left 3 of 3 docks rejected, and a later one was taken in 3 of 3. A stored "out of service" from ten minutes before the history's end still rejected 3 of 3, in one run.
 
 **Cost.** A device whose samples lag its imported history shows no `reading` until it has a later one.

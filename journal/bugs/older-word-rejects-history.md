@@ -1,6 +1,6 @@
 # An "out of service" from before an uploaded history still rejected its sensor
 
-**How it showed.** A tester saw it once, in 3 of 3 sensors, and left it as a lead. A test then showed it.
+**How it showed.** An independent check saw it once, in 3 of 3 sensors, and left it as a lead. A test then showed it.
 
 **Cause.** A word was ordered against readings, but not against a history.
 
@@ -11,6 +11,6 @@ Searches decide that as they run, so it holds whichever came first, and no log e
 
 **Test.** `HistoryAndSampleTest.aWordThatItIsOutOfServiceRejectsItOnlyIfItIsLater` fails without the fix.
 
-**Checked.** On three real servers, a tester gave 12 docks an "out of service" and an imported history, in both orders. The 6 whose word was older than the history's end were unchecked, and the 6 whose word was later were rejected. That held in counts too, and after a split, a move of 4 m and a kill of all servers. A later word or reading for the unchecked ones was not tried.
+**Checked.** On three real servers, an independent check gave 12 docks an "out of service" and an imported history, in both orders. The 6 whose word was older than the history's end were unchecked, and the 6 whose word was later were rejected. That held in counts too, and after a split, a move of 4 m and a kill of all servers. A later word or reading for the unchecked ones was not tried.
 
 **Cost.** Importing a history that covers a closed dock makes it unchecked, where it was rejected.

@@ -11,6 +11,6 @@
 
 **Test.** The 11 cases of `MoreRemarksTest.aFaultOfAPartOrAWordInASettingOnlyRaisesDoubt` fail without the fix. `anyOtherStillSilences` guards the rest.
 
-**Checked.** A tester gave five replies with a broken part or a setting to the reference gateway and a real server with 1bc00374, twice: each was learnt, and none verified. A bike dock's `{"value": 0, "bikes_valid": false}` [was learnt too](bikes-invalid-learnt.md), and the dock was then rejected, as it is by aa481e6.
+**Checked.** An independent check gave five replies with a broken part or a setting to the reference gateway and a real server with 1bc00374, twice: each was learnt, and none verified. A bike dock's `{"value": 0, "bikes_valid": false}` [was learnt too](bikes-invalid-learnt.md), and the dock was then rejected, as it is by aa481e6.
 
 **Cost.** A device whose weak battery does spoil its value is learnt from. Any other key with such a word, such as `"measurement_error": 0.02`, still silences its device, as the tutorial says.

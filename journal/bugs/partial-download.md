@@ -24,7 +24,7 @@ That replaces the comparison of first records. A page with nothing new, or with 
 
 **Its tests.** `EveryRowCountsTest.pagesThatOverlapDoNotAddUpToTheirTotal`, no longer expected to fail, `onlyDifferentRecordsMakeUpAListing` and `aListingWithEveryRecordLoads`. Some cases of each fail without the fix; the others guard what held before.
 
-**Checked.** A tester gave 2d5ba659 11 JSON files in dry runs, and seven in real imports, against one real server. Overlapping pages were refused, and whole listings loaded. Four partial files loaded with exit 0: the first pages of two listings, pages 1 and 3 of 3 followed by an empty page 4, pages 1 and 3 with only `has_more`, and 100 records beside `"totalSize": 5000` and an offset.
+**Checked.** An independent check gave 2d5ba659 11 JSON files in dry runs, and seven in real imports, against one real server. Overlapping pages were refused, and whole listings loaded. Four partial files loaded with exit 0: the first pages of two listings, pages 1 and 3 of 3 followed by an empty page 4, pages 1 and 3 with only `has_more`, and 100 records beside `"totalSize": 5000` and an offset.
 
 **Cost.** A script that imports page by page needs the option. So do joined pages of a listing that itself has an id twice. Joined pages are parsed twice as often, and take a digest of 8 bytes for each record in a hash set. Not timed.
 

@@ -15,6 +15,6 @@
 
 **Test.** Seven new cases of `EveryRowCountsTest`, and `HistoryMeaningTest.aHeaderMaySpellOutItsCubicMetre`, fail without the fix. The other new cases are shifted or partial files that must still be refused.
 
-**Checked.** A tester imported a file of each of the four kinds into a real server with 1bc00374, and all loaded. Two shifted rows were refused, and so were three first pages with a link onward beside a nested `has_more` or `is_last` about something else. A hand-added last row with neither padding nor a line break, and rows whose `lat_ref` is `48.0`, are still refused; and the row `z,48,81,`, with a decimal comma and no longitude, loads at 48, 81, as in aa481e6.
+**Checked.** An independent check imported a file of each of the four kinds into a real server with 1bc00374, and all loaded. Two shifted rows were refused, and so were three first pages with a link onward beside a nested `has_more` or `is_last` about something else. A hand-added last row with neither padding nor a line break, and rows whose `lat_ref` is `48.0`, are still refused; and the row `z,48,81,`, with a decimal comma and no longitude, loads at 48, 81, as in aa481e6.
 
 **Cost.** None.

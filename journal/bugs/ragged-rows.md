@@ -31,7 +31,7 @@ Reversing the burden for every file was tried too. It refuses the last row of ne
 
 **Its test.** `LastCellTest`, of which 10 of 16 cases fail without the fix. The others are whole files that must load.
 
-**Checked.** A tester wrote 60 real stations of Paris as CSV in five layouts, and cut the last row in 22 ways. Dry runs of 2d5ba659 refused the row or the file each time. A whole file of 200 that ends in a name with no line break lost its last row, with exit 3, as the manual says.
+**Checked.** An independent check wrote 60 real stations of Paris as CSV in five layouts, and cut the last row in 22 ways. Dry runs of 2d5ba659 refused the row or the file each time. A whole file of 200 that ends in a name with no line break lost its last row, with exit 3, as the manual says.
 
 **What remains.** No reader can tell these from whole files, and refusing them means refusing those too. `LookalikeFilesTest` has the first two:
 

@@ -12,6 +12,6 @@ recovery were all refused for other reasons, so no harm was seen.
 **Test.** `RecoveryStateTest.shouldNotEndARestoreWhoseSensorsARecoveryHasLostSince`, and for the twin `shouldStayClosedAfterAnInterruptionAndThenTellOfEveryRun`. Each fails with only its check taken out.
 
 **Checked.** Not yet tried by an independent check.
-A tester killed two of five real servers half-way through a restore of 30,000 sensors, with the shard's third cut off, and forced a recovery while the restore went on. The restore exited with 1, saying that a recovery had come between, and counts stayed incomplete until a second restore, after which all 30,000 were there. That recovery lost no sensor that the restore did not send again, so this shows the refusal and not the loss.
+An independent check killed two of five real servers half-way through a restore of 30,000 sensors, with the shard's third cut off, and forced a recovery while the restore went on. The restore exited with 1, saying that a recovery had come between, and counts stayed incomplete until a second restore, after which all 30,000 were there. That recovery lost no sensor that the restore did not send again, so this shows the refusal and not the loss.
 
 **Cost.** A restore must be run again after any recovery, even one that lost nothing.

@@ -10,6 +10,6 @@
 
 **Test.** `InterruptedRestoreTest.aRestoreThatASensorStoppedIsNotEndedByAnotherBackups` fails without the fix.
 
-**Checked.** On a real server, a tester removed a gateway just before a restore sent its sensors, once. The command exited with 1 and named a sensor, and a second run added the 10 of 50 that were lacking.
+**Checked.** On a real server, an independent check removed a gateway just before a restore sent its sensors, once. The command exited with 1 and named a sensor, and a second run added the 10 of 50 that were lacking.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # Servers that were removed before the upgrade came back, and sensors were lost
 
-**How it showed.** A tester found it on five real servers. Under 0.1.0, two servers split a shard, were lost in a forced recovery, and were removed. After the upgrade they started on their old folders and joined.
+**How it showed.** An independent check found it on five real servers. Under 0.1.0, two servers split a shard, were lost in a forced recovery, and were removed. After the upgrade they started on their old folders and joined.
 The next split then lost 51 of 200 acknowledged sensors, with complete answers and a healthy status.
 
 **Cause.** There were two.
@@ -17,8 +17,8 @@ An id that 0.1.0 itself gave out twice cannot be told apart afterwards. A folder
 
 **Test.** `ReleasedClusterTest.shouldKeepAReleasedFolderOfARemovedServerOutUntilItIsEmptied` and `shouldGiveANewGroupNoIdThatAForgottenOneMayHave` fail without the fix, on the folders of both releases.
 
-The tester's script passed when run again: the two servers stayed out, and all 200 sensors were kept through the split.
+The check's script passed when run again: the two servers stayed out, and all 200 sensors were kept through the split.
 
-**Checked.** On five real servers, a tester started two removed folders of 0.1.0 after the upgrade: both failed `/readyz` and did not join. In a second run only one had been removed, and both started before the others, under writes. The other joined, the next split got the id 1000000, and all 209 acknowledged sensors were there.
+**Checked.** On five real servers, an independent check started two removed folders of 0.1.0 after the upgrade: both failed `/readyz` and did not join. In a second run only one had been removed, and both started before the others, under writes. The other joined, the next split got the id 1000000, and all 209 acknowledged sensors were there.
 
 **Cost.** Ids of seven digits in such clusters.

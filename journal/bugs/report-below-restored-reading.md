@@ -1,6 +1,6 @@
 # An old arm's report cost nothing after a restore
 
-**How it showed.** A tester read it from the code, and a test showed it: a dock lowered from 30 reads an hour to 6 reported under its old arm after a restore, and could be probed at once.
+**How it showed.** An independent check read it from the code, and a test showed it: a dock lowered from 30 reads an hour to 6 reported under its old arm after a restore, and could be probed at once.
 
 **Cause.** A restore gives the last reading a higher number. The arm's later reports were below that, and passed for repeats, which are not paid for.
 

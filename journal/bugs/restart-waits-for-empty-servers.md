@@ -27,9 +27,9 @@ Any change of members reaches two voters, so one that is no old copy would know 
 The list of servers that have held the map cannot help, since old copies have an old list.
 `IdleWitnessesTest.shouldNotWaitForRetiredServersAfterALongPowerCut` is expected to fail. Removing absent servers avoids it.
 
-A tester found, on real servers, that the lone survivor of a recovery waits for the lost servers even after a short restart. That must stay: one that returns is given a copy within seconds, so a folder that is
+An independent check found, on real servers, that the lone survivor of a recovery waits for the lost servers even after a short restart. That must stay: one that returns is given a copy within seconds, so a folder that is
 only that old can hide it. The same command now ends that wait without a second recovery (`PowerCutTest`), and removing the lost servers avoids it.
-A tester then saw the command end it in 8 s, with all 513 ids right (1 run).
+An independent check then saw the command end it in 8 s, with all 513 ids right (1 run).
 
 **Cost.** One small synced file every 5 s, on three servers.
 

@@ -4,11 +4,11 @@
 
 | Name | Seen | By |
 |---|---|---|
-| restore-shortens-quiet-hour | A dock was lowered from 30 to 6, and a cancel was lost. The new cluster probed it within the hour, for a seventh contact. | A tester, on real servers |
+| restore-shortens-quiet-hour | A dock was lowered from 30 to 6, and a cancel was lost. The new cluster probed it within the hour, for a seventh contact. | An independent check, on real servers |
 | restore-forgets-offender | Four docks that had broken their arms were armed again. | The same |
-| | With `reports` switched off as the budget was lowered, the old arm was neither dropped nor paid for: 13 contacts under a budget of 6. | A tester's lead, shown in the simulation |
+| | With `reports` switched off as the budget was lowered, the old arm was neither dropped nor paid for: 13 contacts under a budget of 6. | An independent check's lead, shown in the simulation |
 
-The tester also read from the code that the reads which are kept back for an abandoned arm came back.
+The check also read from the code that the reads which are kept back for an abandoned arm came back.
 
 **Cause.** A backup had nothing of a ledger or an arm, and what a restore assumes had ceased to be the worst case.
 
@@ -21,9 +21,9 @@ Assuming the worst of every sensor needs no field, but would leave each one with
 
 **Test.** Both cases of `LoweredBudgetOnALossyRadioTest.shouldKeepThemThroughARestoreOfAllThatABackupHas`, and `BackupFilesTest.whatArmsHaveLeftASensorWithGoesThroughABackup`, fail if the restore ignores the field.
 
-One of the tester's two scripts was run again, for 1,000 s: the four offenders were still named, and got a cancel and no arm.
+One of the check's two scripts was run again, for 1,000 s: the four offenders were still named, and got a cancel and no arm.
 
-**Checked.** On a real server, a tester lowered the budgets of 8 scripted docks, lost the cancels of 4, and had 2 more break their arms. All 10 had their `liabilities` after a restore into a new cluster, and through resuming the gateway, a second restore, a new registration and a restart; `status` still named both offenders.
+**Checked.** On a real server, an independent check lowered the budgets of 8 scripted docks, lost the cancels of 4, and had 2 more break their arms. All 10 had their `liabilities` after a restore into a new cluster, and through resuming the gateway, a second restore, a new registration and a restart; `status` still named both offenders.
 The 8 kept them through a backup of that backup's cluster too, but lost their debts if they were registered before the restore, as said above. Contacts were not watched for an hour, and abandoned arms were not tried.
 
 **Cost.** A field in a sensor's state. The debt counts from the restore, however old the backup is, and a sensor with such an arm is unread for 61 minutes.

@@ -1,6 +1,6 @@
 # A cluster restored in a storm rejected true matches
 
-**How it showed.** One tester saw chances change across a restore, and a second traced it, on real servers. All of 300 air monitors rose sevenfold, and a third were read. The cluster then matched all 300, also after a restart.
+**How it showed.** One independent check saw chances change across a restore, and a second traced it, on real servers. All of 300 air monitors rose sevenfold, and a third were read. The cluster then matched all 300, also after a restart.
 One restored from its backup rejected 198 at under 1%, in a complete answer, and could read none for 260 s.
 
 **Cause.** What neighbours have shown of a move is kept by the shard, and a backup has only each sensor's own model. The restored shard was calm, and trusted readings from before the storm.
@@ -14,9 +14,9 @@ One restored from its backup rejected 198 at under 1%, in a complete answer, and
 | Drop the marked models' recent readings | Changes a model that was acknowledged. |
 | **Mark them** | Built |
 
-**Test.** `RestoreInAStormTest` rejects 40 true matches of 60 without the fix, and has a calm backup that must forecast at once. The tester's script now has 300 unchecked in the storm, and 300 rightly rejected in its calm control.
+**Test.** `RestoreInAStormTest` rejects 40 true matches of 60 without the fix, and has a calm backup that must forecast at once. The check's script now has 300 unchecked in the storm, and 300 rightly rejected in its calm control.
 
-**Checked.** A tester ran the script twice on real servers. Once the restored cluster had all 300 unchecked. In the other run the old cluster had itself missed the storm, so its backup marked nobody, and both rejected 198 true matches; 3 of 18 more kinds missed such a storm too.
+**Checked.** An independent check ran the script twice on real servers. Once the restored cluster had all 300 unchecked. In the other run the old cluster had itself missed the storm, so its backup marked nobody, and both rejected 198 true matches; 3 of 18 more kinds missed such a storm too.
 
 **What is left.** A backup of 0.1.0 has no mark, nor has one from just before a storm; both are trusted [until sensors may be read](restored-sensors-never-patrolled.md), as by any shard that cannot read. What a kind has learnt is saved from its first shard alone, so a district that is livelier than that shard must be learnt again.
 
@@ -24,7 +24,7 @@ One restored from its backup rejected 198 at under 1%, in a complete answer, and
 
 ## A kind with no trained model
 
-**How it showed.** The tester saw a restore make 151 of 300 sure chances wrong, for docks that answered at random. The old cluster had 63 of 133 wrong. A simulation of 1,000 sensors repeated it, also for ones that are merely ten times as lively as usual.
+**How it showed.** The check saw a restore make 151 of 300 sure chances wrong, for docks that answered at random. The old cluster had 63 of 133 wrong. A simulation of 1,000 sensors repeated it, also for ones that are merely ten times as lively as usual.
 
 **Cause.** A backup had only a kind's uploaded model. With none, the new cluster began with an untrained network, and none of the weather that had made up for that.
 
@@ -44,7 +44,7 @@ Marking every sensor of such a kind was not tried: each restore would read them 
 
 **Test.** `LearntKindTest` compares the forecasts with and without the model. `LearntKindModelTest` fails unless a shard offers it, and `LearntKindBackupTest` takes it through the commands.
 
-**Checked.** A tester restored one such kind into a new real server, which then offered the same learnt bytes, and only with `learnt=true`. A backup with a trained model replaced it, and restoring the first again left the trained one. The restored chances were not measured.
+**Checked.** An independent check restored one such kind into a new real server, which then offered the same learnt bytes, and only with `learnt=true`. A backup with a trained model replaced it, and restoring the first again left the trained one. The restored chances were not measured.
 
 **Cost.** One more model in a backup for each such kind, and one more bit in a kind's model. A spell of wild weather stays in the network until readings teach otherwise. A new cluster is as sure as ever of a kind that it has not yet read twice.
 
@@ -90,7 +90,7 @@ Such a simulation, run once, with air added. The last column is three hours afte
 
 **Test.** `TrainedKindRestoreTest`: without the fix the old cluster expects 4.1 of 45 forecasts to be wrong, and the restored one 2.1. `LearntKindBackupTest` takes such a model through the commands, and `LearntKindTest` damages one.
 
-**Checked.** (A kind with a trained model.) A tester trained air, docks and bays, 300 of each, on a real server, took about 850 livelier readings, and restored a backup into a new cluster. The upload and the learnt model were the same byte for byte after that, a second restore, a kill, splits, and a restore over the same upload, and 15 damaged or foreign models got a 400. Of the air forecasts the old cluster expected 33 to be wrong, the restored one 38 to 46 as they aged, and the upload alone 8; the bays were marked, and unchecked.
+**Checked.** (A kind with a trained model.) An independent check trained air, docks and bays, 300 of each, on a real server, took about 850 livelier readings, and restored a backup into a new cluster. The upload and the learnt model were the same byte for byte after that, a second restore, a kill, splits, and a restore over the same upload, and 15 damaged or foreign models got a 400. Of the air forecasts the old cluster expected 33 to be wrong, the restored one 38 to 46 as they aged, and the upload alone 8; the bays were marked, and unchecked.
 
 **Cost.** A trained model takes twice its 22 to 35 kB in a backup, and in the shards that are restored from it. A lively spell that ends after the restore leaves forecasts too unsure for some hours, which costs reads: see the last column.
 A cluster that has another trained model, or has already learnt from readings under the same one, keeps its own. A backup of 0.1.0 has only the upload.

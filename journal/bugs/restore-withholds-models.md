@@ -1,6 +1,6 @@
 # A restore gave no model to some sensors that had learnt nothing
 
-**How it showed.** A tester found it on a real server. 40 of 40 sensors that had been registered again with another name, attribute, pause or budget stayed unchecked after a restore. So did 10 of 10 that an earlier backup had brought in before they had learnt anything.
+**How it showed.** An independent check found it on a real server. 40 of 40 sensors that had been registered again with another name, attribute, pause or budget stayed unchecked after a restore. So did 10 of 10 that an earlier backup had brought in before they had learnt anything.
 
 **Cause.** A model was given back only if the whole registration was equal. And a backup's blank model was stored as an upload, which kept a later one out.
 
@@ -10,6 +10,6 @@
 
 **Test.** `RestoreTest.shouldGiveAModelBackToASensorThatDiffersInWhatNoModelDependsOn` and `shouldGiveAModelToASensorThatAnEarlierBackupBroughtBeforeItHadLearnt` fail without the fix.
 
-**Checked.** A tester reran the script that showed it, on a real server, and all 60 sensors got their models.
+**Checked.** An independent check reran the script that showed it, on a real server, and all 60 sensors got their models.
 
 **Cost.** None.

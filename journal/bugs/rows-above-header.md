@@ -17,6 +17,6 @@
 **The second fix.** A line of words that names under two known columns is a refused row. If rows follow it, it may still be their header, so the file is refused, with both ways on. A word such as `tbd` or `unknown` shows that it is no header.
 Two new cases of `EveryRowCountsTest.aFileGivesTheseSensors` fail without the fix.
 
-**Checked.** A tester gave 2d5ba659 two files with a line of words above further rows, in dry runs against one real server. Both were refused whole, as described, where aa481e6 takes the good rows with exit 3. One had only a footer: `Source,City council,Open licence` above `Updated,2026-12-01,`.
+**Checked.** An independent check gave 2d5ba659 two files with a line of words above further rows, in dry runs against one real server. Both were refused whole, as described, where aa481e6 takes the good rows with exit 3. One had only a footer: `Source,City council,Open licence` above `Updated,2026-12-01,`.
 
 **Cost.** A title with two bare numbers makes the exit code 3, until it starts with `#`.

@@ -1,6 +1,6 @@
 # `seq` went back after a dead gateway was replaced by one that cannot arm
 
-**How it showed.** A tester found it on three real servers, with no fault of theirs. An armed dock had reported numbers 66 and 67. Its gateway died and was deleted, and the dock went to one that cannot arm, with `reports` off.
+**How it showed.** An independent check found it on three real servers, with no fault of theirs. An armed dock had reported numbers 66 and 67. Its gateway died and was deleted, and the dock went to one that cannot arm, with `reports` off.
 If it was not read within five minutes, its next read was numbered 66, in 16 of 16 docks. That breaks the fifth promise.
 
 **Cause.** Reports are numbered past the last charge, and the next charge leaves room for them only while the sensor may hold an arm. The leader said that it could hold none, with no charge in between.

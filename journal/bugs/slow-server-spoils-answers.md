@@ -35,7 +35,7 @@ a client gave up after 3 s, on a link of 100 kB a second, and that was not trace
 **Left.** A server's first stall in a minute still ends a search after 200 ms, so a fault that first stalls it late costs a few answers then. The nine pages that came 5 to 7 s after a cut or a kill were never repeated.
 They fall in the patient minute now, and may have been [a handover](handover-beside-silent-member.md). A group of four voters, in the middle of a move, or of two, keeps a slow leader.
 
-**Checked.** A tester delayed the links of the busiest leader of three real servers by 1.7 to 3 s, in 12 rounds, four of them with a follower killed or paused as well. None of 8,661 complete answers and 2,115 lookups was stale, no `seq` fell, and none of 310 new sensors was lost.
+**Checked.** An independent check delayed the links of the busiest leader of three real servers by 1.7 to 3 s, in 12 rounds, four of them with a follower killed or paused as well. None of 8,661 complete answers and 2,115 lookups was stale, no `seq` fell, and none of 310 new sensors was lost.
 In the eight rounds with the delay alone, no answer through another server was incomplete after the first 5 s.
 
 **Cost.** For a minute after any stall, a search whose shard cannot be confirmed waits up to 3.5 s where it was incomplete after 0.2 s. Under heavy load more are then refused with a 429. Searches took up to 2.8 s while a thin link's leader was replaced.

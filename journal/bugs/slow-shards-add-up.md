@@ -15,7 +15,7 @@ To rule out a limit that is simply too short, it first asked that one of its 600
 It now asks that some search use all 7.5 s, which each of those seeds did, and that an answer be whole once the loss ends. Its limit, faults and seed are the same.
 An independent check read that, and found it stricter against a short limit, and weaker in that it asks for no whole answer during the loss. `LossyNetworkTest` asks that of every answer at 10% loss, and is unchanged.
 
-**Checked.** A tester had one of five real servers lose 30% of its packets for 7 s and all of them for 3 s, five times over. Of 1,930 searches with `wait_ms=0` in that time, the slowest took 7.5 s, and no complete count was wrong.
+**Checked.** An independent check had one of five real servers lose 30% of its packets for 7 s and all of them for 3 s, five times over. Of 1,930 searches with `wait_ms=0` in that time, the slowest took 7.5 s, and no complete count was wrong.
 All 258 that began 12 s or more after the faults were whole. The same was not run without the fix.
 
 **Cost.** An answer that would have been whole more than 7.5 s after its wait may now be incomplete. The Java client gives up before that.

@@ -15,7 +15,7 @@ Waiting for as many servers as the parent has was the other choice. It would sto
 
 **Test.** `LoneCopyTest`. Both cases fail without the fix. The seed passes, and is in `lab/failed-seeds.txt`.
 
-**Checked.** A tester refused snapshots to two of three real servers, and asked for splits, a new kind and an import. No shard split, and every group kept three copies, the new kind's too, which was accepted.
+**Checked.** An independent check refused snapshots to two of three real servers, and asked for splits, a new kind and an import. No shard split, and every group kept three copies, the new kind's too, which was accepted.
 The third disk was then wiped and the others given room: the shards split, and none of 9,001 sensors was lost. That was one run.
 
 **Cost.** While only one server has room, shards grow past their size, and a new kind whose replicas the others cannot even create has no shard until they can.

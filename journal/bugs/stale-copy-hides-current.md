@@ -1,6 +1,6 @@
 # An incomplete answer had a sensor at a place that it had left
 
-**How it showed.** A tester read it from the code. In the simulation a shard was left with one replica, which had missed a sensor's move to a sound shard. Listings had the sensor unchecked at its old place,
+**How it showed.** An independent check read it from the code. In the simulation a shard was left with one replica, which had missed a sensor's move to a sound shard. Listings had the sensor unchecked at its old place,
 inside `missing`, and not at its new one, outside (P9).
 
 **Cause.** Of two rows with one id an answer kept the first, whether or not its shard was current.
@@ -9,7 +9,7 @@ inside `missing`, and not at its new one, outside (P9).
 
 **Test.** `StaleCopyTest` asks for one page and for many, with and without a circle, and for `top`. It failed without the fix.
 
-**Checked.** On five real servers, a tester moved 1,500 of 3,000 sensors past a paused server, and then killed two others, so that 8 of 11 shards were not current. Six listings, of a box and a circle in 1 to 31 pages, each had 2,667 rows and no id twice.
+**Checked.** On five real servers, an independent check moved 1,500 of 3,000 sensors past a paused server, and then killed two others, so that 8 of 11 shards were not current. Six listings, of a box and a circle in 1 to 31 pages, each had 2,667 rows and no id twice.
 In four, all 1,144 sensors that the other servers had listed were at their new places. In the two paged circles 47 of those were at old ones, and in `top` up to 18. The 47 had probably moved to a shard that was not current either, but that was not confirmed.
 
 **Cost.** A longer cursor in that case.

@@ -19,7 +19,7 @@ The first failure's output is lost. So that it had this cause is inferred, and h
 
 **Test.** `UnconfirmedReadsTest` counts the queries that a stalled round still reaches: 100 of 100 without the fix, and none with it. `HeldUpLimitsTest` has the same heap, load and assertions.
 
-**Checked.** A tester paused two of three real servers five times, for 0.4 s to over 8 s, while 12 clients searched on the third. All 41,977 answers counted all 2,000 sensors, 4,409 of them as incomplete, and the 4,787 afterwards were complete. The live heap stayed at 21 or 22 MB, but that server's own loops ran, so this does not reach the leak itself.
+**Checked.** An independent check paused two of three real servers five times, for 0.4 s to over 8 s, while 12 clients searched on the third. All 41,977 answers counted all 2,000 sensors, 4,409 of them as incomplete, and the 4,787 afterwards were complete. The live heap stayed at 21 or 22 MB, but that server's own loops ran, so this does not reach the leak itself.
 
 **The rest of it.** That fix left 80 bytes for each read that gave up, so a stall of many minutes could still fill a small heap. `RoundWaits` now puts one callback on each round, and a read that is decided takes itself off that round's list.
 The same test counts the round's callbacks, and fails without this. The cost is two updates of a concurrent map for each wait of a read that has no lease.

@@ -1,6 +1,6 @@
 # A spare read too soon when its sensors were given to another gateway
 
-**How it showed.** A tester found it on real servers, in an attempt to break [standby-reads-too-soon](standby-reads-too-soon.md). The old cluster spent the budgets and stopped. The operator did not run `restore --old-cluster-stopped`,
+**How it showed.** An independent check found it on real servers, in an attempt to break [standby-reads-too-soon](standby-reads-too-soon.md). The old cluster spent the budgets and stopped. The operator did not run `restore --old-cluster-stopped`,
 but gave the spare a new gateway and registered the sensors behind it. All 60 had a fourth contact, some 50 s after their first.
 
 **Cause.** Only resuming a gateway that the restore paused made the budgets count as spent. A sensor that left that gateway kept the ledger which refilled while the other cluster read it.
@@ -14,9 +14,9 @@ its ledger refills. `restore --old-cluster-stopped` is the way to say when the o
 
 **Test.** `SecondClusterTest.shouldCountABudgetAsSpentWhenTheSensorIsGivenToAnotherGateway`. All five cases fail without the fix: a change in place, a move, a removal, and two with the paused gateway.
 
-The tester's script, run again once on real servers, gave no contact.
+The check's script, run again once on real servers, gave no contact.
 
-**Checked.** A tester restored 120 sensors into a real spare of one server, waited until its ledgers had a read, and handed them over in 12 ways. Among them were a new gateway, a move, a new kind, removal early or late, and a paused gateway in between.
+**Checked.** An independent check restored 120 sensors into a real spare of one server, waited until its ledgers had a read, and handed them over in 12 ways. Among them were a new gateway, a move, a new kind, removal early or late, and a paused gateway in between.
 The spare contacted none in the 40 s that followed, in one run, which included a kill and a restart.
 
 **Cost.** Such a sensor is not read for 260 s, or 650 s with `reports`. That holds too when it leaves a gateway that was paused through a restore of the cluster's own backup. A field in a registration, which older logs lack.

@@ -16,8 +16,8 @@ They took that for a restart, served as the old cluster, and a write that they a
 **Test.** `ReturningLostServerTest.shouldNotTakeALongStopForARestartWhenTheClocksAreBehind` and `IdleWitnessesTest.shouldNotTakeOldCopiesForRestartsWhenTheClocksAreBehind` fail with only the uptime taken out.
 `shouldWriteNobodyOffWhoRanForAWhileBeforeTheMapIsForced` fails without the asking.
 
-**Checked.** A tester broke it on three real servers, with a lost write in 2 of 2 runs; it tried no wrong clocks or reboots. One lost server was waited for only if the map listed two, but the list keeps a voter that has been dropped. That server came back within 35 s beside
-the other voter's empty disk, and served. Now any lost server is waited for. `PowerCutTest.shouldWaitForTheWipedSurvivorOfTwoVotersThatHadDroppedTheThird` fails without that, and the tester's script now loses nothing.
+**Checked.** An independent check broke it on three real servers, with a lost write in 2 of 2 runs; it tried no wrong clocks or reboots. One lost server was waited for only if the map listed two, but the list keeps a voter that has been dropped. That server came back within 35 s beside
+the other voter's empty disk, and served. Now any lost server is waited for. `PowerCutTest.shouldWaitForTheWipedSurvivorOfTwoVotersThatHadDroppedTheThird` fails without that, and the check's script now loses nothing.
 
 **Cost.** Every reboot counts as long, as does every restart on a system without Linux's `/proc`, and the first after an upgrade. That matters only [beside an absent or wiped server](../waiting-after-a-power-cut.md).
 A recovery that forces the map now waits its 35 s for one lost server too.

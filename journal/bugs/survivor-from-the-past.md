@@ -21,7 +21,7 @@ The first case's test fails without the fix. Two more show that the word counts 
 
 On three real servers, in one run, the map waited beside such a copy and refused a write, and went on at the word.
 
-**Checked.** A tester started three real servers on folders from before a recovery, once each with a shared credentials folder, a read-only one and a copied one, and all 365 writes were refused; with no mark, writes were taken.
+**Checked.** An independent check started three real servers on folders from before a recovery, once each with a shared credentials folder, a read-only one and a copied one, and all 365 writes were refused; with no mark, writes were taken.
 After the operator's word the mark came down, and neither that cluster nor a new one on the marked credentials waited after a stop of 37 s. A recovery with a read-only folder finished and logged the warning, and the mark was there 6 s after the folder became writable.
 
 **Cost.** A file beside the credentials after a recovery, and a field in the servers' reply about the map. A server that cannot write it logs a warning.
@@ -32,7 +32,7 @@ This was counted under case 2, as having no fix. A second reading of the code sh
 
 **Fix.** Before the map is forced, each server with a copy of it writes and deletes a trial file there. If one cannot, `servers recover` refuses, names it and changes nothing. Its test fails without the fix, by losing an acknowledged write.
 
-**Checked.** With the survivor's credentials mounted read-only on real servers, a tester's `servers recover`, sent through another server, refused and named the survivor. Once the folder was writable it finished, and the mark was there when it returned. This was run once.
+**Checked.** With the survivor's credentials mounted read-only on real servers, an independent check's `servers recover`, sent through another server, refused and named the survivor. Once the folder was writable it finished, and the mark was there when it returned. This was run once.
 
 **Cost.** In a disaster, such an operator must first make the folder writable, or start the server on a writable copy. A folder that stops taking writes between the trial and the mark, a minute or so, still only logs the warning and is tried every 5 s.
 

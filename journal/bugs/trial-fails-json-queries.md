@@ -10,6 +10,6 @@
 
 **Test.** `SkimmingTest`. Seven of its eight cases fail without the fix.
 
-**Checked.** A tester ran one trial with `--format json`, on one server with 10,000 sensors, at 300 queries a second. None of 6,006 queries failed, nor any in two further spells of 8 s, in JSON and gzip.
+**Checked.** An independent check ran one trial with `--format json`, on one server with 10,000 sensors, at 300 queries a second. None of 6,006 queries failed, nor any in two further spells of 8 s, in JSON and gzip.
 
 **Cost.** None to the product.

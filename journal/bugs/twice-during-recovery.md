@@ -8,6 +8,6 @@
 
 **Test.** `RecoveredMoveTest.shouldListNoSensorTwiceInAnIncompleteAnswerEither` lists every 20 ms of a recovery: in one page, in several, and in a circle. Each case had the sensor twice without the fix.
 
-**Checked.** A tester lost two of five real servers while a third lagged behind 800 moves of 3,000 sensors, and again behind 3,000 moves of 12,000, with that recovery interrupted and run again. None of over 1,400 listings and `top` searches before, during and after them had a sensor twice. The second script on the code before the fix had sensors twice in 59 listings.
+**Checked.** An independent check lost two of five real servers while a third lagged behind 800 moves of 3,000 sensors, and again behind 3,000 moves of 12,000, with that recovery interrupted and run again. None of over 1,400 listings and `top` searches before, during and after them had a sensor twice. The second script on the code before the fix had sensors twice in 59 listings.
 
 **Cost.** Until the recovery ends, a listing of over 10,000 leaves out the forced shards, and a shorter one takes a second look. A count can still be too high by such sensors; they are inside `missing`.

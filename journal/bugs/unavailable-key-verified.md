@@ -1,6 +1,6 @@
 # `"unavailable": true` was verified
 
-**How it showed.** A tester found it with the reference gateway, in an attempt to break [negated-key-verified](negated-key-verified.md). Eleven replies verified, such as that one, `"not_fresh": true` and `"calibrated": false`.
+**How it showed.** An independent check found it with the reference gateway, in an attempt to break [negated-key-verified](negated-key-verified.md). Eleven replies verified, such as that one, `"not_fresh": true` and `"calibrated": false`.
 
 **Cause.** Some words were still known only as a status, or only when negated.
 
@@ -8,6 +8,6 @@
 
 **Test.** Those ten are in `MoreRemarksTest`, and fail without the fix.
 
-**Checked.** A tester sent the eleven replies through the reference gateway again, and only `"is_available": false` verified. Of 14 others that speak of trouble, 8 verified in both of two runs, such as `"unresponsive": true` and `"device_available": false`. Of 11 sound ones, three did not: `"link": {"up": 12, "down": 48}`, `"not_fresh": false` and `"not_live": false`.
+**Checked.** An independent check sent the eleven replies through the reference gateway again, and only `"is_available": false` verified. Of 14 others that speak of trouble, 8 verified in both of two runs, such as `"unresponsive": true` and `"device_available": false`. Of 11 sound ones, three did not: `"link": {"up": 12, "down": 48}`, `"not_fresh": false` and `"not_live": false`.
 
 **Cost.** A device that says `"calibrated": false` no longer verifies.

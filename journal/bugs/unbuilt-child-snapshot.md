@@ -8,6 +8,6 @@
 
 **Test.** `RebuiltStateTest.shouldDescribeASplitsChildAlikeBeforeAndAfterItIsBuilt` fails without the fix.
 
-**Checked.** A tester let shards split on five real servers, at a `shard_sensors` of 40, through six pauses and two kills. Afterwards all 417 ids were as their writes allowed, and a complete search listed each of the 404 sensors once. The snapshots' headers were not read.
+**Checked.** An independent check let shards split on five real servers, at a `shard_sensors` of 40, through six pauses and two kills. Afterwards all 417 ids were as their writes allowed, and a complete search listed each of the 404 sensors once. The snapshots' headers were not read.
 
 **Cost.** One more pass over the rows of a split.

@@ -23,7 +23,7 @@ behind a factor (`in 0.01 m`), in capitals or as a single word after "units:" or
 
 **Its tests.** `HistoryMeaningTest.aRemarkInTheKindsUnitDoesNotHideTheValuesOwn`, no longer expected to fail, `aUnitThatOnlyARemarkStatesNeedsAFactor` and `aRemarkThatStatesNoOtherUnitIsPassedOver`. Some cases of each fail without the fix; the others guard what held before.
 
-**Checked.** A tester gave 50 histories with remarks to 2d5ba659 and aa481e6 in dry runs, and confirmed two faults by real imports. Good files are refused as inches for `# Values in °C` or `# Readings in %`, which the second fix caused. Seven remarks with a known unit are still passed over, among them `# Units: mg m-3`, `# unit: 'cm'` and `# Level/cm`.
+**Checked.** An independent check gave 50 histories with remarks to 2d5ba659 and aa481e6 in dry runs, and confirmed two faults by real imports. Good files are refused as inches for `# Values in °C` or `# Readings in %`, which the second fix caused. Seven remarks with a known unit are still passed over, among them `# Units: mg m-3`, `# unit: 'cm'` and `# Level/cm`.
 
 **What remains.** Prose is not understood. "Rainfall (mm) is in another file" and "Gauge in Ft. Collins" still refuse a file of levels until it is given `--convert 1`. A unit that the import does not know is not noticed in a remark.
 

@@ -10,6 +10,6 @@
 
 **Test.** `UnsavedFounderTest` fails without the fix. The seed is in `lab/failed-seeds.txt`.
 
-**Checked.** A tester froze one of three real servers' disks, asked for a new kind and a split, cut that server's power and wiped another. The cluster became healthy with every sensor 4 of 4 times; before the fix, two new shards were left stuck in 1 of 2. With one disk full, a kind and a split still went through, 2 of 2.
+**Checked.** An independent check froze one of three real servers' disks, asked for a new kind and a split, cut that server's power and wiped another. The cluster became healthy with every sensor 4 of 4 times; before the fix, two new shards were left stuck in 1 of 2. With one disk full, a kind and a split still went through, 2 of 2.
 
 **Cost.** A new group waits for a sync on its slowest server.

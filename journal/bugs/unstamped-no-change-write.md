@@ -14,6 +14,6 @@ But "later" means only that it may be later: after a stall, with a slow reply ab
 
 **Checked.** The check reran its script on three real servers. After the pause, none of 409 acknowledged removals was undone, and 730 got a 503. With no pause, none of 963 was undone or refused.
 Repeated imports of 30,000 unchanged sensors still ended: alone, two at once, and beside a program that put the same rows 20 to 40 times a second (9 and 45 s; 15 s before the fix).
-A tester did the same to keys, gateways, kinds and settings on three real servers. After the pause, none of 232 acknowledged writes was undone, and 675 got a 503, among them all 36 to the settings; with no pause, none of 377 was undone or refused. On aa481e6 that script saw 61 of 412 undone, all of them keys or gateways; and on the new code, 2 of 180 equal writes from three callers at once got a 503.
+An independent check did the same to keys, gateways, kinds and settings on three real servers. After the pause, none of 232 acknowledged writes was undone, and 675 got a 503, among them all 36 to the settings; with no pause, none of 377 was undone or refused. On aa481e6 that script saw 61 of 412 undone, all of them keys or gateways; and on the new code, 2 of 180 equal writes from three callers at once got a 503.
 
 **Cost.** A slow write that changes nothing gets a 503, and not a 200, if another write to the same thing may have come after it. The clients and commands repeat it.

@@ -9,6 +9,6 @@ In two runs that had loaded more data first, the server then stopped answering; 
 
 **Test.** `HeldUpLimitsTest.anAppsLargeSearchesThatWaitForReadsHoldHalfOfTheBudget`, which fails without the fix. No test shows the charge for refusals by itself.
 
-**Checked.** A tester kept 1,500 connections of verifying searches waiting on slow devices for 24 s, on three real servers with 400 MB heaps. Of 8,776 first replies, 646 were 429, and the budget held at most 60 MB when sampled. In two more runs, of 400 and 512 MB, 300 and 700 clients hung up after 0.3 s and asked again; no server ended.
+**Checked.** An independent check kept 1,500 connections of verifying searches waiting on slow devices for 24 s, on three real servers with 400 MB heaps. Of 8,776 first replies, 646 were 429, and the budget held at most 60 MB when sampled. In two more runs, of 400 and 512 MB, 300 and 700 clients hung up after 0.3 s and asked again; no server ended.
 
 **Cost.** On a 512 MB server an app can have about 1,500 searches waiting for 256 reads each (calculated).

@@ -1,7 +1,7 @@
 # Whole files lost their last row
 
 **How it showed.** It was measured as a cost of [the fix to cut rows](ragged-rows.md): a CSV file of 1 KiB or more with no last line break often had its last row refused. aa481e6 loads such files.
-A tester also read that the manual's advice, `echo >> FILE`, spoils a file in UTF-16. It spoils a gzipped one too.
+An independent check also read that the manual's advice, `echo >> FILE`, spoils a file in UTF-16. It spoils a gzipped one too.
 
 **Cause.** The reader judged the last cell by the cells above it alone, without knowing whether a cut could do harm.
 
@@ -26,7 +26,7 @@ Measured as before, on 300 stations of Paris, ended in each of the last 200 rows
 
 **Test.** Ten new cases of `LastCellTest` fail without the fix. Its other new cases are cut files that must still be refused.
 
-**Checked.** A tester imported nine files with no whole last line break into a real server with 1bc00374. Three whole ones, of which one was in UTF-16, and one cut in a `url`, gave every row. Five that were cut in a coordinate, a hemisphere or a name stored nothing of that row.
+**Checked.** An independent check imported nine files with no whole last line break into a real server with 1bc00374. Three whole ones, of which one was in UTF-16, and one cut in a `url`, gave every row. Five that were cut in a coordinate, a hemisphere or a name stored nothing of that row.
 
 **What remains.** A new or changed sensor whose last cell is a kept text with no quotes, or a number shorter than one above it, is still refused until the line break is added. Those bytes are also a cut file.
 

@@ -8,7 +8,7 @@
 
 **Test.** `EarlierClusterTest.shouldNotLetAWipedServerJoinTheEarlierClusterWhileItsSeedsAreAway` fails with the 3 s put back, and `CreationTest.shouldJoinOnlyTheClusterThatItCreatedOnANewDisk` with only the id taken out.
 
-**Checked.** A tester wiped a real server while its only other seed was away, and let a server of an earlier cluster call it. In that one run it did not join within 15 s, and its log said why. Its joining the right cluster afterwards, and the mark, were not tried.
+**Checked.** An independent check wiped a real server while its only other seed was away, and let a server of an earlier cluster call it. In that one run it did not join within 15 s, and its log said why. Its joining the right cluster afterwards, and the mark, were not tried.
 
 **Cost.** A wiped server whose seeds are all gone must be given a running one, as its log says. So the same command line no longer always does for an empty disk. The burn's operator now does that, and so does `RandomDisastersTest`, whose seed 310129 wiped one seed while the other two were lost.
 

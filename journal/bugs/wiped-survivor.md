@@ -13,6 +13,6 @@ An independent check found the burn **weaker** for it, so it draws both again. T
 
 **Test.** `WipedSurvivorTest`. Its first case fails with only the look at the folder taken out, and its second with only the look at the epoch. `PowerCutTest` has the way on.
 
-**Checked.** On real servers, a tester started a written-off server beside a wiped survivor, with the third away. After a stop of 40 s it waited (1 run), but after 19 s it [served, and lost a write](stop-looks-short.md) (2 of 2). A plain `servers recover` ended 7 of 7 waits beside dead or wiped servers with no write lost; in five of them, deleting `map.held` stood for the long stop.
+**Checked.** On real servers, an independent check started a written-off server beside a wiped survivor, with the third away. After a stop of 40 s it waited (1 run), but after 19 s it [served, and lost a write](stop-looks-short.md) (2 of 2). A plain `servers recover` ended 7 of 7 waits beside dead or wiped servers with no write lost; in five of them, deleting `map.held` stood for the long stop.
 
 **Cost.** A power cut that costs the disk of a server that has held the map needs one command. In a cluster of three that is any disk.

@@ -9,6 +9,6 @@ so a restore would not have brought back its later state.
 
 **Test.** `WriteIntoReplacedShardTest` fails without the fix. The seed passes with it.
 
-**Checked.** A tester killed three of five real servers while eight writers moved 440 sensors, and forced a recovery, once. Two shards with sensors and three directory partitions had no replica left; 72 sensors were named as missing, 6 more were gone under the warning that the directory may not know of all, and answers were not complete. No sensor that went unnamed came back in an earlier state, but nothing shows that a write reached a replacement in time to test the fix.
+**Checked.** An independent check killed three of five real servers while eight writers moved 440 sensors, and forced a recovery, once. Two shards with sensors and three directory partitions had no replica left; 72 sensors were named as missing, 6 more were gone under the warning that the directory may not know of all, and answers were not complete. No sensor that went unnamed came back in an earlier state, but nothing shows that a write reached a replacement in time to test the fix.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # What a lost server set aside could not be read unless it had held the map
 
-**How it showed.** A tester found it on five real servers, by following the manual's way to read `written-off-*` files. For both lost servers `servers recover` said that no replica of the map was left. Those files can be the last copy of a shard.
+**How it showed.** An independent check found it on five real servers, by following the manual's way to read `written-off-*` files. For both lost servers `servers recover` said that no replica of the map was left. Those files can be the last copy of a shard.
 
 **Cause.** A recovery needs a replica of the map, and only three servers have one. The manual also left out `restore --abandon`, without which a server that had only some shards takes no backup.
 
@@ -11,8 +11,8 @@ Any other folder is refused as before, since [after a power cut](../waiting-afte
 
 **Test.** `WrittenOffFilesTest.shouldGiveBackItsSensorsFromWhatOneOfThemSetAside` fails without the fix. Its other case requires the refusal.
 
-When the tester's script was run again, the recovery went through on real files. It lacks the step `restore --abandon`, so its backup was refused.
+When the check's script was run again, the recovery went through on real files. It lacks the step `restore --abandon`, so its backup was refused.
 
-**Checked.** A tester followed the manual once on five real servers, with the files of a lost server that had never held the map. The backup had 525 sensors, as many as its shards had held.
+**Checked.** An independent check followed the manual once on five real servers, with the files of a lost server that had never held the map. The backup had 525 sensors, as many as its shards had held.
 
 **Cost.** None.

@@ -21,7 +21,7 @@ An unsure server's time now counts where it matches another's wall clock.
 
 **Test.** `SuspendWithWrongClockTest`. Ten of its cases fail with the old `ServerClock` and `Agreement`, among them one for each row above. Another failed on the first form of the fix.
 
-**Checked.** A tester shifted the wall clocks of three real servers: 8 gains of all at once, as after a suspend, 2 of them while one was 65 s ahead, and 8 jumps or starts that made one clock wrong or right.
+**Checked.** An independent check shifted the wall clocks of three real servers: 8 gains of all at once, as after a suspend, 2 of them while one was 65 s ahead, and 8 jumps or starts that made one clock wrong or right.
 None of 319,313 ages was over 4 s too young, and none of 17,673 verified rows was stale. Two wrong clocks at once were not tried.
 
 **Cost.** Each server asks four others every 2 s. With no majority, one clock that is ahead leads the rest; one of two servers does, also if it starts later. What is dated meanwhile [is dropped](ages-after-wrong-clocks.md) once that clock is set right.

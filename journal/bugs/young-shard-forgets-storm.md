@@ -1,6 +1,6 @@
 # A shard could forget a storm
 
-**How it showed.** A tester found it, on one real server with no fault. 300 air monitors had imported histories, and had never been read. All rose 7.5-fold, and 100 or more were read, some twice within seconds.
+**How it showed.** An independent check found it, on one real server with no fault. 300 air monitors had imported histories, and had never been read. All rose 7.5-fold, and 100 or more were read, some twice within seconds.
 In 3 of 18 kinds, a complete answer still rejected 178 to 200 of the rest, many at under 1%. Such a shard also marks nobody in [a backup](restore-forgets-the-storm.md).
 
 Older shards did it too. A rig, not kept, read a third of 150 or 300 monitors three times each, with a jitter of 3%. It varied the shard's age, the levels, the storm and the pace, with 20 orders of reading for each. We printed the best course after every reading.
@@ -24,9 +24,9 @@ Log entries from before are learnt by their old rules (`LearningRules`). Over 20
 - Learning timing from large changes alone, which cost slow fronts too many reads.
 - `StormTest`'s limit of 800 sentinel reads for air. That count is nearly a lottery: the old code exceeded 800 in 17 of 80 storms, with a mean of 558. Much of it went on refuting a neighbour's slope that was really a step. A slope is now news only at 90%, which gives 5 of 80, and 378.
 
-**Test.** `YoungShardStormTest` and `SecondReadingsTest`; each of the five fixes, taken out alone, fails a case. The rig lost 1,365 of 5,120 storms before, and 4 after, on new orders. The tester's script rejected nobody in 20 kinds.
+**Test.** `YoungShardStormTest` and `SecondReadingsTest`; each of the five fixes, taken out alone, fails a case. The rig lost 1,365 of 5,120 storms before, and 4 after, on new orders. The check's script rejected nobody in 20 kinds.
 
-**Checked.** A tester reran the script twice on a real server with ed1b7e08, and none of 20 kinds rejected any sensor. Nor did 18 more kinds, whose sensors went to between 0.13 and 100 times their level and were read up to three times.
+**Checked.** An independent check reran the script twice on a real server with ed1b7e08, and none of 20 kinds rejected any sensor. Nor did 18 more kinds, whose sensors went to between 0.13 and 100 times their level and were read up to three times.
 In 8 of those the storm then ended, or went as far again.
 
 **Cost.** Each figure is from one run of `stress` on one server, with these kinds alone, before and after. A whole day of docks gave the same report.

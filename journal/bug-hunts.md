@@ -1,7 +1,7 @@
-# What the testers tried, and their leads
+# Three bug hunts, and their leads
 
-Twenty-nine testers, all models, worked on real processes on 2027-01-06, in three hunts. In each, some took the core, the clients and connectors, and the operator's tools, beside [the promise check](promise-check.md). The rest took the fixes as they landed.
-Each bug's file says who found it, and what a tester made of its fix. **The third hunt still found new bugs in every part,** several in fixes of the same hour.
+Twenty-nine independent checks, all made by models, ran on real processes in three hunts. In each, some took the core, the clients and connectors, and the operator's tools, beside [the promise check](promise-check.md). The rest took the fixes as they landed.
+Each bug's file says how it was found, and what a check made of its fix. **The third hunt still found new bugs in every part,** several in fixes of the same hour.
 In the third, [servers that 0.1.0 had removed](bugs/removed-under-0.1.0-returns.md) lost acknowledged sensors, and [the Java client](bugs/java-client-repeats-old-write.md) and [a run of simultaneous writes](bugs/simultaneous-writes-chain.md) each undid a write.
 Four earlier finds did that too: [a stop that looked short](bugs/stop-looks-short.md), [a pipelined write](bugs/pipelined-write-undoes-later.md), [stamps ahead of the clock](bugs/write-stamps-run-ahead.md) and [a write that changed nothing](bugs/unstamped-no-change-write.md).
 
