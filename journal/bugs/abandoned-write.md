@@ -1,4 +1,4 @@
-# abandoned-write
+# A write whose client had hung up undid a later one
 
 **Showed.** A client hung up on a `DELETE`, put the sensor again and got a 200, and the sensor vanished: 15 of 200 on one idle server. The same for a `PUT` and then a `DELETE` of an absent id.
 

@@ -1,4 +1,4 @@
-# gateway-removal-race
+# A gateway was removed as its first sensor was registered
 
 **Showed.** A gateway was removed as its first sensor was registered. Both got a 200, and every backup then failed.
 

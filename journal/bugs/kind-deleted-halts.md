@@ -1,4 +1,4 @@
-# kind-deleted-halts
+# Deleting a kind could halt a server
 
 **Showed.** A server halted if a kind's deletion reached its map between two lines of a shard's housekeeping.
 

@@ -1,4 +1,4 @@
-# kind-model-versions
+# Two uploads of a kind's model left its shards with different ones
 
 **Showed.** Read from the code, and then reproduced: after two uploads of a kind's model at once, its shards held different ones.
 

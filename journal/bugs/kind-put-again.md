@@ -1,4 +1,4 @@
-# kind-put-again
+# A paused server missed that a kind had been deleted and added again
 
 **Showed.** A server that was paused while a kind was deleted and put again answered `complete` without an acknowledged sensor, said that it had none, and acknowledged a removal that left it in searches.
 

@@ -1,4 +1,4 @@
-# late-write-behind-proxy
+# A write that a proxy had left on a paused server undid later ones
 
 **Showed.** Behind HAProxy, writes left on a paused server deleted a sensor that had been registered since, and brought back a revoked key.
 

@@ -1,4 +1,4 @@
-# Odd requests
+# Unusual HTTP requests were mishandled
 
 **How it showed.** `Accept-Encoding: gzip;q=x` carried out a write, and then closed with no reply. HTTP/2 took a header of 9,000 bytes. Only the first
 `Transfer-Encoding` or `Content-Encoding` header was read.

@@ -1,4 +1,4 @@
-# replaced-token-still-writes, and revoked-at-restart
+# A replaced token still wrote, and a starting server took a revoked key
 
 **Showed.** A replaced token set a new one and locked the operator out: with a body sent 80 s after its head, or at a server that was starting. That server also took a revoked key.
 

@@ -1,4 +1,4 @@
-# revoked-key-returns
+# A change of quota revived a revoked key
 
 **Showed.** A change of quota beside a revocation revived the secret in 36 of 40 tries. A secret under two names worked after both were revoked.
 
