@@ -20,7 +20,7 @@ record LogTail(
     static final LogTail NONE = new LogTail(Position.getDefaultInstance(), Configuration.NONE, null, false, false);
 
     /** Looking through more than this would cost a read more than a round. */
-    private static final int MOST_KEYS = 8_192;
+    private static final int MOST_KEYS = 16_384;
 
     private static final int MOST_ENTRIES = 64;
     private static final long[] NO_KEYS = {};

@@ -11,6 +11,12 @@ import org.jspecify.annotations.Nullable;
 record Forecasts(SensorTable table, ShardSearch.Odds odds) {
     private static final int OWN_RANGES_AT_ONCE = 256;
 
+    /** About what a reading of this moment earns once it is applied. */
+    private static final float UNSAVED_MATCH = 0.99f;
+
+    /** Enough to hold a place in {@code top}, and too little for any answer to be sure. */
+    private static final float BARELY_LIKELY = 0.51f;
+
     /** Forecasts some entries of a scope for a query. A sensor that lacks a bound of its own has no chance. */
     void make(Query query, Scope scope, int from, int to) {
         if (query.ownBounds().isEmpty()) {
@@ -24,6 +30,9 @@ record Forecasts(SensorTable table, ShardSearch.Odds odds) {
                 ranges[i - start] = ShardSearch.rangeOf(query, table, scope.slots[i]);
             }
             odds.ownProbabilities(scope.slots, start, end, ranges, scope.time, scope.probabilities);
+            for (int i = start; scope.doubted != null && i < end; i++) {
+                heedUnsaved(scope.doubted, ranges[i - start], scope, i);
+            }
         }
     }
 
@@ -33,5 +42,30 @@ record Forecasts(SensorTable table, ShardSearch.Odds odds) {
             return;
         }
         odds.probabilities(scope.slots, from, to, range, scope.time, scope.probabilities);
+        for (int i = from; scope.doubted != null && i < to; i++) {
+            heedUnsaved(scope.doubted, range, scope, i);
+        }
+    }
+
+    /**
+     * Another replica may show the sensor as it was or with any value that is being saved. So it is likely if one of those is a match,
+     * and is sure only if the last is.
+     */
+    private void heedUnsaved(Doubts doubts, @Nullable Range range, Scope scope, int entry) {
+        int slot = scope.slots[entry];
+        double[] values = doubts.unsavedValues(slot);
+        if (values == null || range == null || table.has(slot, SensorTable.MARKED_OUT)) {
+            return;
+        }
+        float least = scope.time.leadSeconds() * 1_000L <= ServiceOdds.MOMENT_MILLIS ? UNSAVED_MATCH : BARELY_LIKELY;
+        float chance = scope.probabilities[entry];
+        for (double value : values) {
+            if (Double.isNaN(value) || !range.contains(value)) {
+                chance = Math.min(chance, BARELY_LIKELY);
+            } else if (!(chance > least)) {
+                chance = least;
+            }
+        }
+        scope.probabilities[entry] = chance;
     }
 }

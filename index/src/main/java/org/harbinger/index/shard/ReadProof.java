@@ -2,24 +2,19 @@ package org.harbinger.index.shard;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
-import java.util.function.IntPredicate;
-import java.util.stream.LongStream;
 import org.harbinger.api.Area;
 import org.harbinger.cluster.QuorumRead;
 import org.harbinger.cluster.ReadPoint;
 import org.harbinger.core.search.LeaderTimestamp;
-import org.harbinger.core.table.SensorTable;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Proof that a replica has every sensor in a search's area, and their latest readings but for a few.
  *
- * @param doubted the {@link TouchedPlaces keys} of the sensors for which another replica may have shown a later reading
+ * @param doubted those few
  */
-public record ReadProof(LeaderTimestamp timestamp, LongSet doubted) {
+public record ReadProof(LeaderTimestamp timestamp, DoubtedReadings doubted) {
     /** As a term's start, it lets no reading verify. */
     static final long NO_TERM = Long.MAX_VALUE;
 
@@ -41,32 +36,20 @@ public record ReadProof(LeaderTimestamp timestamp, LongSet doubted) {
 
     /** For a search that began before the leader was asked. */
     public static ReadProof confirmed(ReadPoint point) {
-        return new ReadProof(timestamp(point), LongSet.of());
+        return new ReadProof(timestamp(point), DoubtedReadings.NONE);
     }
 
     /** For a search that begins now, under a lease. */
     public static ReadProof leased(ReadPoint point, long nowNanos) {
-        return new ReadProof(timestamp(point).heldUntil(nowNanos), LongSet.of());
+        return new ReadProof(timestamp(point).heldUntil(nowNanos), DoubtedReadings.NONE);
     }
 
     /** For a search that begins now. Null if an entry in doubt may change more in its area than readings. */
     public static @Nullable ReadProof byQuorum(QuorumRead.Proof proof, ShardMachine shard, Area area, long nowNanos) {
         long[] keys = proof.unappliedKeys();
-        if (keys == null) {
+        DoubtedReadings doubted = keys == null ? null : DoubtedReadings.in(area, keys);
+        if (doubted == null) {
             return null;
-        }
-        TouchedPlaces touched = new TouchedPlaces(area);
-        LongSet doubted = new LongOpenHashSet(0);
-        for (long key : keys) {
-            if (touched.test(key)) {
-                if (TouchedPlaces.isRegistration(key)) {
-                    return null;
-                }
-                doubted.add(key);
-            }
-        }
-        if (!doubted.isEmpty()) {
-            LongStream.of(keys).filter(TouchedPlaces::isId).forEach(doubted::add);
         }
         ReadPoint last = proof.lastPoint();
         LeaderTimestamp timestamp = last != null && nowNanos - last.askedAtNanos() < OLDEST_STAMP_NANOS
@@ -78,13 +61,5 @@ public record ReadProof(LeaderTimestamp timestamp, LongSet doubted) {
     /** Whether it gives the answer that a leader's confirmation would. */
     public boolean isFlawless() {
         return doubted.isEmpty() && timestamp.termStartMillis() != NO_TERM;
-    }
-
-    /** Picks the doubted among a table's slots. Null if there are none. */
-    public @Nullable IntPredicate doubtedSlots(SensorTable table) {
-        return doubted.isEmpty()
-                ? null
-                : slot -> doubted.contains(TouchedPlaces.key(table.lat(slot), table.lon(slot)))
-                        && doubted.contains(TouchedPlaces.key(table.id(slot)));
     }
 }

@@ -1,5 +1,8 @@
 package org.harbinger.index.shard;
 
+import it.unimi.dsi.fastutil.doubles.DoubleList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
@@ -7,19 +10,22 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.harbinger.api.Area;
 import org.harbinger.core.geo.Shape;
+import org.harbinger.core.search.EvidenceAge;
 import org.harbinger.core.table.SensorTable;
+import org.harbinger.index.shard.wire.Close;
 import org.harbinger.index.shard.wire.Command;
 import org.harbinger.index.shard.wire.Contacts;
 import org.harbinger.index.shard.wire.Leaver;
 import org.harbinger.index.shard.wire.Observe;
+import org.harbinger.index.shard.wire.Push;
 import org.harbinger.index.shard.wire.Registration;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Tells whether a command that is logged and not yet applied matters to a search of one area. A command's keys are the
  * places of the sensors that it changes. Each says whether the sensor may come, go or be described differently there, or only
- * gets a new reading or model. One that gets a reading also has a key for its id, since many may share a place. A charge shows in
- * no answer.
+ * gets a new reading or model. One that gets a reading also has a key for its id, since many may share a place, and then two for
+ * the halves of its value, if that may be its newest. A charge shows in no answer.
  */
 public final class TouchedPlaces implements LongPredicate {
     /** A key holds its degrees as floats, less the bit below. They are off by less than this. */
@@ -29,6 +35,9 @@ public final class TouchedPlaces implements LongPredicate {
 
     /** The upper half of an id's key. As a float it is NaN, and so no place's. */
     private static final long ID = -1L << Integer.SIZE;
+
+    /** The same for either half of a value. */
+    private static final long VALUE = ID << 1;
 
     private final Area area;
     private @Nullable Shape shape;
@@ -46,7 +55,8 @@ public final class TouchedPlaces implements LongPredicate {
                 keys(
                         table,
                         command.getUploadModels().getRowsCount(),
-                        i -> command.getUploadModels().getRows(i).getId());
+                        i -> command.getUploadModels().getRows(i).getId(),
+                        (_, _) -> null);
             case PLACE -> arrivals(table, command.getPlace().getRowsList());
             case FREEZE -> departures(table, command.getFreeze().getRowsList());
             case DEPART -> departures(table, command.getDepart().getRowsList());
@@ -80,7 +90,26 @@ public final class TouchedPlaces implements LongPredicate {
         return keys(
                 table,
                 pushes + observe.getDueCount(),
-                i -> i < pushes ? observe.getPushes(i).getId() : observe.getDue(i - pushes));
+                i -> i < pushes ? observe.getPushes(i).getId() : observe.getDue(i - pushes),
+                (i, slot) -> i < pushes ? newValue(table, slot, observe.getPushes(i)) : null);
+    }
+
+    private static @Nullable Double newValue(SensorTable table, int slot, Push push) {
+        if (push.getTakenAtMs() + push.getSpanMs() + EvidenceAge.SKEW_MILLIS < table.takenAtMillis(slot)
+                && !push.getMisdated()) {
+            return null;
+        }
+        return push.hasValue() ? push.getValue() : Double.NaN;
+    }
+
+    private static @Nullable Double newValue(SensorTable table, int slot, Close close) {
+        return switch (close.getEnding()) {
+            case ENDING_READING -> close.getValue();
+            case ENDING_STALE_READING ->
+                close.hasAgeMs() && close.getValue() != table.value(slot) ? close.getValue() : null;
+            case ENDING_OUT_OF_SERVICE -> Double.NaN;
+            default -> null;
+        };
     }
 
     private static long @Nullable [] keys(SensorTable table, Contacts contacts) {
@@ -91,27 +120,48 @@ public final class TouchedPlaces implements LongPredicate {
             return null;
         }
         int closes = contacts.getClosesCount();
+        IntFunction<Close> outcomes = i -> i < closes
+                ? contacts.getCloses(i)
+                : contacts.getCrossings(i - closes).getReport();
         return keys(
                 table,
                 closes + contacts.getCrossingsCount(),
-                i -> (i < closes
-                                ? contacts.getCloses(i)
-                                : contacts.getCrossings(i - closes).getReport())
-                        .getId());
+                i -> outcomes.apply(i).getId(),
+                (i, slot) -> newValue(table, slot, outcomes.apply(i)));
     }
 
-    private static long @Nullable [] keys(SensorTable table, int count, IntFunction<String> ids) {
-        long[] keys = new long[2 * count];
+    private interface NewValues {
+        /** NaN if the sensor said that it has no value, and null if the row tells nothing new of that. */
+        @Nullable
+        Double of(int row, int slot);
+    }
+
+    private static long @Nullable [] keys(SensorTable table, int count, IntFunction<String> ids, NewValues values) {
+        LongList keys = new LongArrayList(4 * count);
         for (int i = 0; i < count; i++) {
             String id = ids.apply(i);
             int slot = table.slotOf(id);
             if (slot == SensorTable.NO_SLOT) {
                 return null;
             }
-            keys[2 * i] = key(table.lat(slot), table.lon(slot));
-            keys[2 * i + 1] = key(id);
+            keys.add(key(table.lat(slot), table.lon(slot)));
+            keys.add(key(id));
+            Double value = values.of(i, slot);
+            if (value != null) {
+                long bits = Double.doubleToLongBits(value);
+                keys.add(VALUE | (bits >>> Integer.SIZE));
+                keys.add(VALUE | Integer.toUnsignedLong((int) bits));
+            }
         }
-        return keys;
+        return keys.toLongArray();
+    }
+
+    /** Adds to {@code values} any value that comes with the reading whose place is {@code keys[at]}. */
+    static void addValue(long[] keys, int at, DoubleList values) {
+        if (at + 2 < keys.length && (keys[at + 2] & ID) == VALUE) {
+            values.add(
+                    Double.longBitsToDouble(keys[at + 2] << Integer.SIZE | Integer.toUnsignedLong((int) keys[at + 3])));
+        }
     }
 
     static long key(double lat, double lon) {
@@ -123,8 +173,8 @@ public final class TouchedPlaces implements LongPredicate {
         return ID | Integer.toUnsignedLong(id.hashCode() << 1);
     }
 
-    static boolean isId(long key) {
-        return (key & ID) == ID;
+    private static boolean isPlace(long key) {
+        return (key & VALUE) != VALUE;
     }
 
     /** Whether the command may change which sensors a search finds at that place. */
@@ -134,7 +184,7 @@ public final class TouchedPlaces implements LongPredicate {
 
     @Override
     public boolean test(long key) {
-        if (isId(key)) {
+        if (!isPlace(key)) {
             return false;
         }
         if (shape == null) {

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Area;
+import org.harbinger.api.LaterTime;
 import org.harbinger.api.Mode;
 import org.harbinger.api.PushedReading;
 import org.harbinger.api.Query;
@@ -18,11 +20,12 @@ import org.harbinger.cluster.Group;
 import org.harbinger.index.ShardReplicas;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.shard.ShardMachine;
-import org.harbinger.knownbugs.KnownBug;
 import org.harbinger.protocol.Radio.Reply;
 import org.harbinger.sim.NetworkConditions;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What answers say of a dock while a push for it is in their replica's log, and is not yet applied there. */
 @Tag("fast")
@@ -51,23 +54,56 @@ class DoubtedReadingsTest {
         assertThat(TestCluster.ids(answer)).containsExactly("d");
     }
 
-    @Test
-    @KnownBug(
-            value = "a doubted sensor ranks by its earlier reading: journal/bugs/top-skips-a-new-match.md",
-            failsWith = "not found: ..near..")
-    void topSkipsNoNearerDockThatTheLeaderHasJustVerified() {
-        assertThat(topJustAfterTheLeaderVerifiedTheNearerDock(0)).containsExactly("near");
+    @ParameterizedTest
+    @CsvSource({"TOP, 0", "TOP, 1000", "ANY, 0"})
+    void noRankingSkipsANearerDockThatTheLeaderHasJustVerified(Mode mode, int waitMillis) {
+        Answer answer = searchJustAfterTheLeaderVerifiedTheNearerDock(
+                north(mode).withLimit(1).withWaitMillis(waitMillis));
+
+        assertThat(TestCluster.ids(answer)).containsExactly("near");
     }
 
     @Test
-    void aTopThatMayWaitDoesNotSkipIt() {
-        assertThat(topJustAfterTheLeaderVerifiedTheNearerDock(1_000)).containsExactly("near");
+    void norDoesARankingOfGroups() {
+        Answer answer = searchJustAfterTheLeaderVerifiedTheNearerDock(
+                north(Mode.GROUPS).withGroupBy("street").withLimit(1));
+
+        assertThat(TestCluster.ids(answer)).containsExactly("near");
+    }
+
+    @Test
+    void aCountExpectsTheNewMatch() {
+        assertThat(searchJustAfterTheLeaderVerifiedTheNearerDock(north(Mode.COUNT))
+                        .expectedMatches())
+                .isGreaterThan(1.9);
+    }
+
+    @Test
+    void aForecastThatLooksFarAheadIsNotSureOfIt() {
+        Answer answer = searchJustAfterTheLeaderVerifiedTheNearerDock(
+                north(Mode.TOP).withLimit(1).withLater(LaterTime.in(Duration.ofMinutes(30))));
+
+        assertThat(TestCluster.ids(answer)).containsExactly("near");
+        assertThat(answer.rows().probability(0)).isLessThan(0.9f);
+    }
+
+    @Test
+    void aMatchThatMayHaveEndedIsListedButIsNotSure() {
+        Answer answer = searchAfterARefillThatOnlyTheLeaderApplied(Mode.TOP, Range.atMost(4), 0);
+
+        assertThat(answer.rows().hasReading(0)).isFalse();
+        assertThat(answer.rows().probability(0)).isBetween(0.5f, 0.6f);
+    }
+
+    private static Query north(Mode mode) {
+        return Query.of(TestCluster.KIND, new Area.Circle(51.6, -0.12, 500), Range.atLeast(5), mode)
+                .withWaitMillis(0);
     }
 
     /** The leader is only late: its packets to the others take 30 ms from the moment that it has saved the reading. */
-    private List<String> topJustAfterTheLeaderVerifiedTheNearerDock(int waitMillis) {
-        Sensor near = Sensor.of("near", TestCluster.KIND, "north", 51.6, -0.12);
-        Sensor far = Sensor.of("far", TestCluster.KIND, "north", 51.601, -0.12);
+    private Answer searchJustAfterTheLeaderVerifiedTheNearerDock(Query query) {
+        Sensor near = Sensor.of("near", TestCluster.KIND, "north", 51.6, -0.12).withAttributes(Map.of("street", "a"));
+        Sensor far = Sensor.of("far", TestCluster.KIND, "north", 51.601, -0.12).withAttributes(Map.of("street", "b"));
         cluster.await(cluster.registry().putAll(List.of(near, far)));
         cluster.runSeconds(10);
         cluster.reply = Reply.fresh(0);
@@ -88,11 +124,9 @@ class DoubtedReadingsTest {
         assertThat(cluster.search(leader, TestCluster.verifying(near)).counts().verifiedMatch())
                 .isEqualTo(1);
 
-        Query top = Query.of(TestCluster.KIND, new Area.Circle(51.6, -0.12, 500), Range.atLeast(5), Mode.TOP);
-        Answer answer = cluster.search(
-                leader.equals("s0") ? "s1" : "s0", top.withLimit(1).withWaitMillis(waitMillis));
+        Answer answer = cluster.search(leader.equals("s0") ? "s1" : "s0", query);
         assertThat(answer.complete()).isTrue();
-        return TestCluster.ids(answer);
+        return answer;
     }
 
     @Test

@@ -2,12 +2,13 @@ package org.harbinger.index.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.SplittableRandom;
+import java.util.function.IntPredicate;
 import java.util.stream.LongStream;
 import org.harbinger.api.Area;
+import org.harbinger.api.Kind;
 import org.harbinger.api.Sensor;
-import org.harbinger.core.search.LeaderTimestamp;
+import org.harbinger.core.search.Doubts;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.shard.wire.Charge;
 import org.harbinger.index.shard.wire.Close;
@@ -18,6 +19,7 @@ import org.harbinger.index.shard.wire.Depart;
 import org.harbinger.index.shard.wire.Drop;
 import org.harbinger.index.shard.wire.Freeze;
 import org.harbinger.index.shard.wire.Leaver;
+import org.harbinger.index.shard.wire.Observe;
 import org.harbinger.index.shard.wire.Place;
 import org.harbinger.index.shard.wire.Registration;
 import org.junit.jupiter.api.Test;
@@ -77,10 +79,27 @@ class TouchedPlacesTest {
         Command.Builder command = Command.newBuilder();
         command.getObserveBuilder().addPushesBuilder().setId("busy");
 
-        ReadProof proof =
-                new ReadProof(new LeaderTimestamp(0, 0, 0), LongSet.of(TouchedPlaces.keys(table, command.build())));
+        assertThat((IntPredicate) doubts(command)::has).accepts(busy).rejects(quiet);
+    }
 
-        assertThat(proof.doubtedSlots(table)).accepts(busy).rejects(quiet);
+    @Test
+    void theKeysHoldEachValueExactlyUnlessItIsOutdated() {
+        int slot = table.add(Sensor.of("s", "river-gauge", "g", 51.5, -0.12), 1);
+        Command.Builder command = Command.newBuilder();
+        Observe.Builder pushes = command.getObserveBuilder();
+        pushes.addPushesBuilder().setId("s").setValue(-0.1);
+        pushes.addPushesBuilder().setId("s").setValue(7).setTakenAtMs(-3_600_000);
+        pushes.addPushesBuilder().setId("s");
+        pushes.addPushesBuilder().setId("s").setValue(9_999);
+        pushes.addPushesBuilder().setId("s").setValue(2.3);
+        pushes.addDue("s");
+
+        assertThat(doubts(command).unsavedValues(slot)).containsExactly(-0.1, Double.NaN, Double.NaN, 2.3);
+    }
+
+    private Doubts doubts(Command.Builder command) {
+        return DoubtedReadings.in(Area.EVERYWHERE, TouchedPlaces.keys(table, command.build()))
+                .bySlot(table, Kind.RIVER_GAUGE);
     }
 
     @Test
