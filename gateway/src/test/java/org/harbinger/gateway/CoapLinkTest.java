@@ -11,11 +11,14 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.eclipse.californium.core.coap.CoAP;
+import org.eclipse.californium.core.coap.EmptyMessage;
 import org.eclipse.californium.core.coap.Message;
 import org.eclipse.californium.core.coap.Response;
 import org.eclipse.californium.core.coap.Token;
@@ -104,6 +107,49 @@ class CoapLinkTest implements Clock {
 
         send(response(CoAP.Type.CON, 99, request.getToken(), "7"));
         assertThat(receive().getType()).as("the next to arrive").isEqualTo(CoAP.Type.RST);
+    }
+
+    @Test
+    void anAnswerMayFollowAnEmptyAcknowledgement() throws IOException {
+        CompletableFuture<Reply> reply = read();
+        Message request = receive();
+
+        packet.setData(new UdpDataSerializer()
+                .getByteArray(
+                        new EmptyMessage(CoAP.Type.ACK).setMID(request.getMID()).setToken(Token.EMPTY)));
+        device.send(packet);
+        send(response(CoAP.Type.CON, 10, request.getToken(), "7"));
+
+        assertThat(receive().getType()).isEqualTo(CoAP.Type.ACK);
+        assertThat(reply.join()).isEqualTo(Reply.fresh(7));
+    }
+
+    @Test
+    void anAcknowledgementOfAnotherMessageIsNoAnswer() throws IOException {
+        CompletableFuture<Reply> reply = read();
+        Message request = receive();
+
+        send(response(CoAP.Type.ACK, request.getMID() ^ 1, request.getToken(), "2"));
+        send(response(CoAP.Type.ACK, request.getMID(), request.getToken(), "7"));
+
+        assertThat(reply.join()).isEqualTo(Reply.fresh(7));
+    }
+
+    @Test
+    void noRequestObservesOrHasTheTokenOfAnother() throws IOException {
+        List<Message> requests = new ArrayList<>();
+        for (int id = 0; id < 10; id++) {
+            CompletableFuture<Reply> reply = read();
+            requests.add(receive());
+            send(response(CoAP.Type.NON, id, requests.getLast().getToken(), "7"));
+            reply.join();
+        }
+
+        assertThat(requests).noneMatch(request -> request.getOptions().hasObserve());
+        assertThat(requests)
+                .extracting(Message::getToken)
+                .doesNotHaveDuplicates()
+                .allMatch(token -> token.length() == 8);
     }
 
     private CompletableFuture<Reply> read() {

@@ -2,11 +2,14 @@ package org.harbinger.index.budget;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.TestCluster.Transmission;
+import org.harbinger.index.directory.BackedUp;
 import org.harbinger.protocol.Radio.Reply;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -16,7 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ChangedBudgetTest {
     private static final long HOUR_NANOS = Duration.ofHours(1).toNanos();
 
-    private final TestCluster cluster = new TestCluster(1, 1);
+    private TestCluster cluster = new TestCluster(5, 3);
 
     /** Its bucket is full until that probe, so it has all its saved reads to lose. */
     @ParameterizedTest
@@ -62,12 +65,12 @@ class ChangedBudgetTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void shouldKeepTheBudgetAndTheNumbersThroughChangesOfGateway(boolean serverRestarts) {
+    void shouldKeepTheBudgetAndTheNumbersThroughChangesOfGateway(boolean serversRestart) {
         for (int change = 0; change < 12; change++) {
             put(dock(TestCluster.GATEWAYS.get(change % 2), 30));
-            if (serverRestarts) {
-                cluster.machine("s0").crash();
-                cluster.start("s0");
+            for (String server : serversRestart ? cluster.running() : List.<String>of()) {
+                cluster.machine(server).crash();
+                cluster.start(server);
                 cluster.settle();
             }
             demandFor(400);
@@ -80,8 +83,67 @@ class ChangedBudgetTest {
                 .doesNotHaveDuplicates();
     }
 
+    /**
+     * Docks with every budget from 1 to 29 spend what they have, and their cluster is then replaced from a backup, which may
+     * lack all but their registrations. Every contact from the lowering on counts, and each dock misses some.
+     */
+    @ParameterizedTest
+    @CsvSource({"false, 0", "true, 0", "true, 300"})
+    void shouldKeepLoweredBudgetsThroughARestore(boolean wholeBackup, int backupAfterSeconds) {
+        cluster = new TestCluster(5, 1);
+        List<Sensor> lowered =
+                IntStream.range(1, 30).mapToObj(n -> numbered(n, n)).toList();
+        cluster.await(cluster.registry()
+                .putAll(IntStream.range(1, 30).mapToObj(n -> numbered(n, 30)).toList()));
+        cluster.settle();
+        cluster.await(cluster.registry().putAll(lowered));
+        cluster.transmissions.clear();
+        verifyAllFor(30 + backupAfterSeconds);
+        assertThat(cluster.transmissions).hasSameSizeAs(lowered);
+
+        NewCluster.restore(
+                cluster,
+                cluster.listAll().stream()
+                        .map(one -> wholeBackup
+                                ? new BackedUp(
+                                        one.sensor(),
+                                        one.reading(),
+                                        0,
+                                        false,
+                                        one.model(),
+                                        false,
+                                        one.liabilities(),
+                                        one.stay())
+                                : new BackedUp(one.sensor(), null, 0, false, ByteString.EMPTY))
+                        .toList());
+        long restoredNanos = cluster.sim.nowNanos();
+        verifyAllFor(3 * 3_600); // A spent ledger of one read an hour is closed for over two.
+
+        assertThat(lowered).allSatisfy(dock -> {
+            List<Transmission> sent = cluster.transmissions.get(dock.id());
+            assertThat(mostInAnHour(sent)).as(dock.id()).isLessThanOrEqualTo(dock.readsPerHour());
+            assertThat(sent.getLast().nanos()).as(dock.id()).isGreaterThan(restoredNanos);
+        });
+    }
+
+    private void verifyAllFor(int seconds) {
+        for (int step = 0; step < seconds / 30; step++) {
+            cluster.reply = step % 4 == 1 ? Reply.NONE : Reply.fresh(7);
+            cluster.search("s0", TestCluster.nearby().withThresholds(1, 0).withWaitMillis(500));
+            cluster.runSeconds(30);
+        }
+    }
+
+    private static Sensor numbered(int number, int readsPerHour) {
+        return new Sensor(
+                "d" + number, TestCluster.KIND, "north", 51.5 + number * 1e-5, -0.12, "", 0, readsPerHour, false);
+    }
+
     private int mostInAnHour() {
-        List<Transmission> sent = cluster.transmissions.get("d");
+        return mostInAnHour(cluster.transmissions.get("d"));
+    }
+
+    private static int mostInAnHour(List<Transmission> sent) {
         return sent.stream()
                 .mapToInt(first -> (int) sent.stream()
                         .filter(one -> first.nanos() <= one.nanos() && one.nanos() <= first.nanos() + HOUR_NANOS)
