@@ -78,7 +78,7 @@ public final class Alerts {
         return millis != Track.NEVER && Math.abs(nowMillis - millis) < SAME_FRONT_MILLIS;
     }
 
-    /** As {@link Forecaster#sharedWorth}. */
+    /** As {@link Sentinels#worth}. */
     float worth(int slot, long nowMillis) {
         District district = districts.of(slot);
         long alertedMillis = district.alertedMillis;

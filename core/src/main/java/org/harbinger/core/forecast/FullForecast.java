@@ -102,7 +102,7 @@ final class FullForecast {
     Timing newTiming() {
         int seconds = chances.isChanging(slot, nowMillis)
                 ? CHANGING_SECONDS
-                : outlook.hypotheses().isEmpty() ? CALM_SECONDS : MOVED_SECONDS;
+                : outlook.isCalm() ? CALM_SECONDS : MOVED_SECONDS;
         long ageMillis = scratch.track.ageMillis(nowMillis);
         if (!horizon.isPresent()) {
             seconds = Math.min(seconds, LATER_SECONDS);

@@ -2,12 +2,13 @@ package org.harbinger.core.forecast;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.harbinger.api.Kind;
 import org.harbinger.core.search.ForecastTime;
 
 /** The models of a shard's sensors, each with its current curve, packed in pages of bytes. */
-final class ModelRows {
+final class ModelRows implements StoredModels {
     /** The slots of a page share a lock. */
     static final int PAGE_SLOTS = 256;
 
@@ -30,11 +31,11 @@ final class ModelRows {
     private final ModelScratch[] scratches = new ModelScratch[SCRATCHES];
     private volatile Page[] pages = {};
 
-    ModelRows(Kind kind, Scale scale) {
+    ModelRows(Kind kind, Neighbours neighbours) {
         this.kind = kind;
         modelBytes = SensorModel.bytes(kind);
         rowBytes = modelBytes + new Curve(kind).bytes();
-        Arrays.setAll(scratches, _ -> new ModelScratch(scale));
+        Arrays.setAll(scratches, _ -> new ModelScratch(neighbours));
     }
 
     /** Writer thread only. */
@@ -56,19 +57,32 @@ final class ModelRows {
         return SensorModel.wrap(kind, pages[slot / PAGE_SLOTS].bytes, startOf(slot));
     }
 
-    /** Loads a slot's last reading with no scratch, and returns whether there is one. As for {@link #export}, writer thread only. */
-    boolean peekLast(int slot, Track into) {
+    /** As {@link #export}, it needs no scratch and no lock. */
+    @Override
+    public boolean peekLast(int slot, Track into) {
         ByteBuffer row = ByteBuffer.wrap(pages[slot / PAGE_SLOTS].bytes).position(startOf(slot));
         Packing.of(kind.family()).readLast(row, into);
         return !into.isEmpty();
     }
 
-    /** As {@link #peekLast}, for the whole track. */
-    Track peek(int slot) {
+    @Override
+    public Track peek(int slot) {
         Track track = new Track(kind.family());
         Packing.of(kind.family())
                 .read(ByteBuffer.wrap(pages[slot / PAGE_SLOTS].bytes).position(startOf(slot)), track);
         return track;
+    }
+
+    @Override
+    public void change(int slot, Consumer<SensorModel> action) {
+        ModelScratch scratch = scratchOf(slot);
+        synchronized (scratch) {
+            scratch.load(slot);
+            if (!scratch.track.isEmpty()) {
+                action.accept(scratch.model);
+                scratch.store(slot, scratch.model);
+            }
+        }
     }
 
     /** As {@link #export} for every slot, put off until it is needed. */
@@ -99,12 +113,12 @@ final class ModelRows {
 
         private int laterSlot = -1;
 
-        private ModelScratch(Scale scale) {
+        private ModelScratch(Neighbours neighbours) {
             model = new SensorModel(kind);
             track = model.track;
             predictor = new Predictor(model);
             curve = predictor.curve;
-            response = ShiftResponse.of(model, curve, scale);
+            response = neighbours.responseOf(model, curve);
         }
 
         private ByteBuffer row(int slot, int offset) {

@@ -121,7 +121,7 @@ final class ReleasedStorms {
     }
 
     /** Gives each district the storm over its sensors as its hypothesis, and dates their anchors before it. */
-    void carryInto(Neighbours neighbours, ModelRows rows, SensorTable table) {
+    void carryInto(Neighbours neighbours, StoredModels rows, SensorTable table) {
         if (bySquare.isEmpty()) {
             return;
         }
@@ -129,7 +129,7 @@ final class ReleasedStorms {
             if (table.isLive(slot)) {
                 neighbours.districts.drawn(slot, LearningRules.RELEASED);
                 Storm storm = over(table, slot);
-                withModel(rows, slot, model -> {
+                rows.change(slot, model -> {
                     Track track = model.track;
                     neighbours.learnScaleAndForget(track.anchorValue, 2 * model.profile.speed() + Float.MIN_NORMAL);
                     if (storm != null) {
@@ -142,7 +142,7 @@ final class ReleasedStorms {
         neighbours.districts.all().forEach(district -> carryInto(district, neighbours.scale, rows, table));
     }
 
-    private void carryInto(District district, Scale scale, ModelRows rows, SensorTable table) {
+    private void carryInto(District district, Scale scale, StoredModels rows, SensorTable table) {
         // In an order that no replica's slots decide, and that mixes those inside a storm with those outside.
         int[] slots = district.slots
                 .intStream()
@@ -161,7 +161,7 @@ final class ReleasedStorms {
         }
         DoubleSummaryStatistics distances = new DoubleSummaryStatistics();
         for (int slot : slots) {
-            withModel(rows, slot, model -> distances.accept(storm.shift.distance(model, scale)));
+            rows.change(slot, model -> distances.accept(storm.shift.distance(model, scale)));
         }
         float distance = (float) distances.getAverage();
         if (Float.isFinite(distance) && distance != 0) {
@@ -186,14 +186,4 @@ final class ReleasedStorms {
     }
 
     /** Hands over the model of a sensor that has been read, and keeps any change to it. */
-    private static void withModel(ModelRows rows, int slot, Consumer<SensorModel> action) {
-        ModelRows.ModelScratch scratch = rows.scratchOf(slot);
-        synchronized (scratch) {
-            scratch.load(slot);
-            if (!scratch.track.isEmpty()) {
-                action.accept(scratch.model);
-                scratch.store(slot, scratch.model);
-            }
-        }
-    }
 }

@@ -29,7 +29,7 @@ record Retraction(long sinceMillis, float chance, float step) {
 
     /** A sensor from its anchor to its last reading: how far it went on the scale, and how far it had room to go either way. */
     record Witness(long anchorMillis, long lastMillis, float shown, float least, float most) {
-        static Witness of(Kind kind, Scale scale, SensorTable table, ModelRows rows, int slot) {
+        static Witness of(Kind kind, Scale scale, SensorTable table, StoredModels rows, int slot) {
             Track track = rows.peek(slot);
             boolean capped = kind.family() == Family.COUNT && table.capacity(slot) > 0;
             return new Witness(

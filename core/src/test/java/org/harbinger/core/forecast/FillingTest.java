@@ -61,7 +61,7 @@ class FillingTest {
     /** The end of a shared state with one district. */
     private static byte[] appendedTo(byte[] shared) {
         int end = shared.length - Integer.BYTES;
-        return Arrays.copyOfRange(shared, end - Onset.BYTES - SizeEffect.BYTES - new District().evidenceBytes(), end);
+        return Arrays.copyOfRange(shared, end - ModelInternals.ONSET_BYTES - NeighbourInternals.calmEvidenceBytes(), end);
     }
 
     private void fill(int capacity, Reading reading) {

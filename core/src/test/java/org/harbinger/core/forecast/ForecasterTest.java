@@ -101,7 +101,7 @@ class ForecasterTest {
         Fitter fitter = Fitter.train(town.kind, List.of(), Fitter.Effort.QUICK, 1);
         SensorModel narrowed = SensorModel.decode(town.kind, fitter.fitSensor(history));
         narrowed.track.value = (float) 35.4;
-        byte[] released = narrowed.encode();
+        byte[] released = ModelInternals.encode(narrowed);
         // Version 2 lacks the last two bytes of the track.
         int end = 3 + Packing.TEXTURED.bytes(town.kind.family());
         released = Envelope.seal(ByteBuffer.allocate(released.length)
@@ -246,9 +246,9 @@ class ForecasterTest {
             Track inOrder = SensorModel.decode(kind, town.forecaster.exportModel(slot)).track;
             assertThat(track.lastMillis).isEqualTo(inOrder.lastMillis);
             assertThat(track.value).isEqualTo(inOrder.value);
-            assertThat(track.gapSeconds).containsExactly(inOrder.gapSeconds);
-            assertThat(track.aboveMean).containsExactly(inOrder.aboveMean, within(0.01f));
-            assertThat(track.moved).containsExactly(inOrder.moved, within(0.01f * inOrder.moved[1]));
+            assertThat(ModelInternals.gapSeconds(track)).containsExactly(ModelInternals.gapSeconds(inOrder));
+            assertThat(ModelInternals.aboveMean(track)).containsExactly(ModelInternals.aboveMean(inOrder), within(0.01f));
+            assertThat(ModelInternals.moved(track)).containsExactly(ModelInternals.moved(inOrder), within(0.01f * ModelInternals.moved(inOrder)[1]));
         }
     }
 
@@ -275,7 +275,7 @@ class ForecasterTest {
 
         SensorModel impossible = SensorModel.decode(town.kind, model);
         impossible.track.heldSeconds = Float.NaN;
-        assertThatThrownBy(() -> Forecaster.validateModel(town.kind, impossible.encode()))
+        assertThatThrownBy(() -> Forecaster.validateModel(town.kind, ModelInternals.encode(impossible)))
                 .hasMessageContaining("impossible");
     }
 

@@ -40,7 +40,7 @@ class LearntKindTest {
     @Test
     void aCorrectedModelIsRefusedIfDamagedOrOfAnotherFamily() {
         Town town = new Town(Kind.BIKE_DOCK, 100);
-        byte[] trained = KindModel.untrained(town.kind).encode(town.kind);
+        byte[] trained = ModelInternals.encodeUntrained(town.kind);
         assertThat(town.forecaster.exportCorrected(trained)).isEqualTo(trained);
         town.run(Town.HOUR, 5);
         byte[] corrected = town.forecaster.exportCorrected(trained);

@@ -15,13 +15,13 @@ class ModelDateTest {
     void aModelOfAnyFamilyIsRefusedOnlyIfItEndsInTheFuture() {
         for (Kind kind : List.of(Kind.PARKING_BAY, Kind.BIKE_DOCK, Kind.RIVER_GAUGE)) {
             SensorModel model = new SensorModel(kind);
-            assertThatCode(() -> Forecaster.validateModelDate(model.encode(), 0))
+            assertThatCode(() -> Forecaster.validateModelDate(ModelInternals.encode(model), 0))
                     .doesNotThrowAnyException();
             model.observe(1, Town.START);
 
-            assertThatCode(() -> Forecaster.validateModelDate(model.encode(), Town.START - 1_000))
+            assertThatCode(() -> Forecaster.validateModelDate(ModelInternals.encode(model), Town.START - 1_000))
                     .doesNotThrowAnyException();
-            assertThatThrownBy(() -> Forecaster.validateModelDate(model.encode(), Town.START - Town.MINUTE))
+            assertThatThrownBy(() -> Forecaster.validateModelDate(ModelInternals.encode(model), Town.START - Town.MINUTE))
                     .isInstanceOf(Refusal.class)
                     .hasMessageContaining("future");
         }

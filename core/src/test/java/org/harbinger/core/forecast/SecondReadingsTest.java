@@ -65,7 +65,7 @@ class SecondReadingsTest {
         SensorModel model = new SensorModel(Kind.AIR_MONITOR);
         model.observe(20, Town.START);
         Predictor predictor = new Predictor(model);
-        predictor.predict(KindModel.untrained(Kind.AIR_MONITOR), 0);
+        predictor.predict(ModelInternals.untrained(Kind.AIR_MONITOR), 0);
         ShiftResponse sensor = ShiftResponse.of(model, predictor.curve, new Scale());
         sensor.east = 1;
         sensor.lookAt(Town.START + 3000);

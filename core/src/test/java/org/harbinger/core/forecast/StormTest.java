@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StormTest {
     private static final int SIZE = 4000;
 
-    record Case(Kind kind, Town.ResidualFilter weather) {}
+    record Case(Kind kind, Town.Weather weather) {}
 
     static final List<Named<Case>> CASES = List.of(
             Named.of("half of the bays fill", new Case(Kind.PARKING_BAY, (slot, calm) -> slot % 2 == 0 ? 0 : calm)),
@@ -51,7 +51,7 @@ class StormTest {
         return town;
     }
 
-    private static void blow(Town town, Town.ResidualFilter weather) {
+    private static void blow(Town town, Town.Weather weather) {
         town.weather = (slot, calm) -> isHit(slot) ? weather.apply(slot, calm) : calm;
     }
 
@@ -337,7 +337,7 @@ class StormTest {
         return IntStream.range(0, SIZE / 3)
                 .mapToObj(town.forecaster::exportModel)
                 .map(model ->
-                        Arrays.copyOfRange(model, model.length - 4 - Profile.bytes(Packing.TEXTURED), model.length - 4))
+                        Arrays.copyOfRange(model, model.length - 4 - ModelInternals.TEXTURED_PROFILE_BYTES, model.length - 4))
                 .toList();
     }
 

@@ -25,7 +25,7 @@ final class Town {
     private static final float SENTINEL_WORTH = 2;
 
     /** Changes what a sensor reads. */
-    interface ResidualFilter {
+    interface Weather {
         double apply(int slot, double calm);
     }
 
@@ -33,7 +33,7 @@ final class Town {
     final int size;
     final SensorTable table;
     Forecaster forecaster;
-    ResidualFilter weather = (_, calm) -> calm;
+    Weather weather = (_, calm) -> calm;
     /** How many times faster than usual the values move. */
     double liveliness = 1;
 
