@@ -4,7 +4,7 @@ import java.util.*;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.harbinger.api.Purpose;
-import org.harbinger.core.forecast.Fitter;
+import org.harbinger.core.forecast.model.Fitter;
 import org.harbinger.field.scenario.*;
 import org.harbinger.field.trace.Traces;
 import org.harbinger.field.world.*;

@@ -4,7 +4,7 @@ import java.nio.file.*;
 import java.time.Duration;
 import java.util.*;
 import org.harbinger.api.Purpose;
-import org.harbinger.core.forecast.Fitter;
+import org.harbinger.core.forecast.model.Fitter;
 import org.harbinger.field.scenario.Scenario;
 import org.harbinger.field.trace.Traces;
 import org.harbinger.field.world.*;

@@ -3,8 +3,8 @@ package org.harbinger.index;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import org.harbinger.api.Kind;
-import org.harbinger.core.forecast.Fitter;
-import org.harbinger.core.forecast.History;
+import org.harbinger.core.forecast.model.Fitter;
+import org.harbinger.core.forecast.model.History;
 
 /** Valid models for bike docks, which differ with the seed. */
 public final class KindModels {

@@ -18,10 +18,10 @@ import org.harbinger.api.PushedReading;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
 import org.harbinger.client.Operator;
-import org.harbinger.core.forecast.Fitter;
-import org.harbinger.core.forecast.Habits;
-import org.harbinger.core.forecast.History;
-import org.harbinger.core.forecast.Sampling;
+import org.harbinger.core.forecast.model.Fitter;
+import org.harbinger.core.forecast.model.Habits;
+import org.harbinger.core.forecast.model.History;
+import org.harbinger.core.forecast.model.Sampling;
 import org.harbinger.wire.Model;
 import org.jspecify.annotations.Nullable;
 

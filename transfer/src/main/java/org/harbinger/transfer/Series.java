@@ -15,7 +15,7 @@ import org.harbinger.api.Kind;
 import org.harbinger.api.Precision;
 import org.harbinger.api.PushedReading;
 import org.harbinger.api.Sensor;
-import org.harbinger.core.forecast.History;
+import org.harbinger.core.forecast.model.History;
 
 /** One sensor's readings, in the order of the file. */
 final class Series {

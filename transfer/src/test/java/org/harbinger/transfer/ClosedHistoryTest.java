@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 import org.harbinger.api.Kind;
 import org.harbinger.api.PushedReading;
 import org.harbinger.api.Sensor;
-import org.harbinger.core.forecast.Habits;
+import org.harbinger.core.forecast.model.Habits;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

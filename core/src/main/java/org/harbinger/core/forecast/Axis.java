@@ -2,7 +2,7 @@ package org.harbinger.core.forecast;
 
 /**
  * Gives an edge a position of 15 bits, by its distance from a sensor's last value. The axis is straight within a unit of that
- * value and logarithmic beyond it, as a {@link Curve}'s tails are, so log odds run nearly straight along it. Two edges share a
+ * value and logarithmic beyond it, as a {@code Curve}'s tails are, so log odds run nearly straight along it. Two edges share a
  * position only if their distances differ by under 0.15% of a unit, or of the distance.
  *
  * <p>A value often stays exactly as it was, so the chance jumps there. Edges on different sides of it never share a position.

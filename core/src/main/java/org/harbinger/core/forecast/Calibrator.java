@@ -4,6 +4,10 @@ import it.unimi.dsi.fastutil.floats.FloatUnaryOperator;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.harbinger.api.Family;
+import org.harbinger.core.forecast.model.Curve;
+import org.harbinger.core.forecast.model.Floats;
+import org.harbinger.core.forecast.model.Maths;
+import org.harbinger.core.forecast.model.Profile;
 import org.harbinger.core.softstate.SoftState;
 
 /**

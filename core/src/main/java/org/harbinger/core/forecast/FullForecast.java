@@ -3,6 +3,9 @@ package org.harbinger.core.forecast;
 import it.unimi.dsi.fastutil.doubles.Double2FloatFunction;
 import it.unimi.dsi.fastutil.longs.Long2FloatFunction;
 import org.harbinger.core.forecast.ModelRows.ModelScratch;
+import org.harbinger.core.forecast.model.Curve;
+import org.harbinger.core.forecast.model.Onset;
+import org.harbinger.core.forecast.neighbours.Outlook;
 import org.harbinger.core.search.ForecastTime;
 
 /**

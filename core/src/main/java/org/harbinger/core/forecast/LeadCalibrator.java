@@ -4,6 +4,9 @@ import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2FloatFunction;
 import java.nio.ByteBuffer;
+import org.harbinger.core.forecast.model.Floats;
+import org.harbinger.core.forecast.model.Maths;
+import org.harbinger.core.forecast.model.Profile;
 
 /**
  * Corrects the chances of a continuous value at a later time. The network and the {@link Calibrator} learn only from the step between

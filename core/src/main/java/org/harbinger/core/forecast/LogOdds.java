@@ -1,5 +1,7 @@
 package org.harbinger.core.forecast;
 
+import org.harbinger.core.forecast.model.Maths;
+
 /** A chance as one of about 4,000 levels, which are evenly spaced in its log odds. A small risk thus keeps its precision. */
 final class LogOdds {
     static final int BITS = 12;

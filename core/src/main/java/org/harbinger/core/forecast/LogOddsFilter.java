@@ -2,6 +2,8 @@ package org.harbinger.core.forecast;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.harbinger.core.forecast.model.Floats;
+import org.harbinger.core.forecast.model.Maths;
 
 /** An extended Kalman filter on some shifts of log odds, which fade toward zero. For one thread. */
 final class LogOddsFilter {

@@ -5,6 +5,15 @@ import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.harbinger.api.Kind;
+import org.harbinger.core.forecast.model.Curve;
+import org.harbinger.core.forecast.model.KindModel;
+import org.harbinger.core.forecast.model.Packing;
+import org.harbinger.core.forecast.model.Predictor;
+import org.harbinger.core.forecast.model.SensorModel;
+import org.harbinger.core.forecast.model.Track;
+import org.harbinger.core.forecast.neighbours.Neighbours;
+import org.harbinger.core.forecast.neighbours.ShiftResponse;
+import org.harbinger.core.forecast.neighbours.StoredModels;
 import org.harbinger.core.search.ForecastTime;
 
 /** The models of a shard's sensors, each with its current curve, packed in pages of bytes. */

@@ -7,6 +7,7 @@ import org.harbinger.api.Family;
 import org.harbinger.api.Kind;
 import org.harbinger.api.ValueEstimate;
 import org.harbinger.core.forecast.ModelRows.ModelScratch;
+import org.harbinger.core.forecast.model.Maths;
 
 /**
  * One sensor's whole distribution, as {@link ChanceLine}s at a few points along the {@link Axis}. The points are placed so that the log

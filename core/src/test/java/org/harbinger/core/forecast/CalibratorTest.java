@@ -8,6 +8,7 @@ import static org.harbinger.core.forecast.Town.MINUTE;
 import it.unimi.dsi.fastutil.floats.FloatUnaryOperator;
 import java.util.SplittableRandom;
 import org.harbinger.api.Family;
+import org.harbinger.core.forecast.model.Maths;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 

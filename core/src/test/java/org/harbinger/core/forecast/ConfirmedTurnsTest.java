@@ -7,6 +7,7 @@ import static org.harbinger.core.forecast.Town.MINUTE;
 import java.util.Arrays;
 import java.util.List;
 import org.harbinger.api.Kind;
+import org.harbinger.core.forecast.model.LearningRules;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

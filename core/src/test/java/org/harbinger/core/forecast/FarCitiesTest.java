@@ -7,6 +7,7 @@ import java.util.SplittableRandom;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Range;
 import org.harbinger.api.Sensor;
+import org.harbinger.core.forecast.model.LearningRules;
 import org.harbinger.core.table.SensorTable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;

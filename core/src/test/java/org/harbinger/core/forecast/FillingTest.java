@@ -8,6 +8,9 @@ import java.util.zip.CRC32;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Range;
 import org.harbinger.api.Sensor;
+import org.harbinger.core.forecast.model.LearningRules;
+import org.harbinger.core.forecast.model.ModelInternals;
+import org.harbinger.core.forecast.neighbours.NeighbourInternals;
 import org.harbinger.core.table.SensorTable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -61,7 +64,8 @@ class FillingTest {
     /** The end of a shared state with one district. */
     private static byte[] appendedTo(byte[] shared) {
         int end = shared.length - Integer.BYTES;
-        return Arrays.copyOfRange(shared, end - ModelInternals.ONSET_BYTES - NeighbourInternals.calmEvidenceBytes(), end);
+        return Arrays.copyOfRange(
+                shared, end - ModelInternals.ONSET_BYTES - NeighbourInternals.calmEvidenceBytes(), end);
     }
 
     private void fill(int capacity, Reading reading) {

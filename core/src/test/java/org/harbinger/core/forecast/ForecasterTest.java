@@ -21,12 +21,19 @@ import org.harbinger.api.Kind;
 import org.harbinger.api.Range;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
+import org.harbinger.core.forecast.model.Envelope;
+import org.harbinger.core.forecast.model.Fitter;
+import org.harbinger.core.forecast.model.History;
+import org.harbinger.core.forecast.model.ModelInternals;
+import org.harbinger.core.forecast.model.Packing;
+import org.harbinger.core.forecast.model.SensorModel;
+import org.harbinger.core.forecast.model.Track;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
 
-class ForecasterTest {
-    static final List<Kind> FAMILIES = List.of(Kind.PARKING_BAY, Kind.BIKE_DOCK, Kind.AIR_MONITOR);
+public class ForecasterTest {
+    public static final List<Kind> FAMILIES = List.of(Kind.PARKING_BAY, Kind.BIKE_DOCK, Kind.AIR_MONITOR);
     private static final float SURE = 1 - LEAST_DOUBT;
 
     @ParameterizedTest
@@ -247,8 +254,10 @@ class ForecasterTest {
             assertThat(track.lastMillis).isEqualTo(inOrder.lastMillis);
             assertThat(track.value).isEqualTo(inOrder.value);
             assertThat(ModelInternals.gapSeconds(track)).containsExactly(ModelInternals.gapSeconds(inOrder));
-            assertThat(ModelInternals.aboveMean(track)).containsExactly(ModelInternals.aboveMean(inOrder), within(0.01f));
-            assertThat(ModelInternals.moved(track)).containsExactly(ModelInternals.moved(inOrder), within(0.01f * ModelInternals.moved(inOrder)[1]));
+            assertThat(ModelInternals.aboveMean(track))
+                    .containsExactly(ModelInternals.aboveMean(inOrder), within(0.01f));
+            assertThat(ModelInternals.moved(track))
+                    .containsExactly(ModelInternals.moved(inOrder), within(0.01f * ModelInternals.moved(inOrder)[1]));
         }
     }
 

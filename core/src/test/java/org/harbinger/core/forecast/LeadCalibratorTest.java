@@ -8,6 +8,7 @@ import static org.harbinger.core.forecast.Town.MINUTE;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.harbinger.api.Kind;
+import org.harbinger.core.forecast.model.Maths;
 import org.harbinger.core.search.ForecastTime;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;

@@ -15,6 +15,8 @@ import java.util.stream.IntStream;
 import org.harbinger.api.Family;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Range;
+import org.harbinger.core.forecast.model.Fitter;
+import org.harbinger.core.forecast.model.History;
 import org.harbinger.core.search.ForecastTime;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

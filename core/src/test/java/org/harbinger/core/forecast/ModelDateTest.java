@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Refusal;
+import org.harbinger.core.forecast.model.ModelInternals;
+import org.harbinger.core.forecast.model.SensorModel;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -21,7 +23,8 @@ class ModelDateTest {
 
             assertThatCode(() -> Forecaster.validateModelDate(ModelInternals.encode(model), Town.START - 1_000))
                     .doesNotThrowAnyException();
-            assertThatThrownBy(() -> Forecaster.validateModelDate(ModelInternals.encode(model), Town.START - Town.MINUTE))
+            assertThatThrownBy(
+                            () -> Forecaster.validateModelDate(ModelInternals.encode(model), Town.START - Town.MINUTE))
                     .isInstanceOf(Refusal.class)
                     .hasMessageContaining("future");
         }

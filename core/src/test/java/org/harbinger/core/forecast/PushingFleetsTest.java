@@ -19,6 +19,8 @@ import java.util.stream.IntStream;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Range;
 import org.harbinger.core.forecast.PushingGauges.Push;
+import org.harbinger.core.forecast.model.Envelope;
+import org.harbinger.core.forecast.model.LearningRules;
 import org.harbinger.core.search.ForecastTime;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;

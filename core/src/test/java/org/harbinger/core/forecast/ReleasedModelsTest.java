@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Range;
+import org.harbinger.core.forecast.model.SensorModel;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.harbinger.api.Area;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Range;
+import org.harbinger.core.forecast.model.ModelInternals;
 import org.harbinger.knownbugs.KnownBug;
 import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
@@ -336,8 +337,8 @@ class StormTest {
     private static List<byte[]> habits(Town town) {
         return IntStream.range(0, SIZE / 3)
                 .mapToObj(town.forecaster::exportModel)
-                .map(model ->
-                        Arrays.copyOfRange(model, model.length - 4 - ModelInternals.TEXTURED_PROFILE_BYTES, model.length - 4))
+                .map(model -> Arrays.copyOfRange(
+                        model, model.length - 4 - ModelInternals.TEXTURED_PROFILE_BYTES, model.length - 4))
                 .toList();
     }
 

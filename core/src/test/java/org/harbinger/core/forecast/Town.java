@@ -7,16 +7,18 @@ import java.util.stream.IntStream;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Range;
 import org.harbinger.api.Sensor;
+import org.harbinger.core.forecast.model.Fitter;
+import org.harbinger.core.forecast.model.History;
 import org.harbinger.core.search.ForecastTime;
 import org.harbinger.core.table.SensorTable;
 
 /** Made-up sensors on a strip 12 km wide, from west to east by slot, with a forecaster that reads them at random. */
-final class Town {
-    static final long MINUTE = 60_000;
-    static final long HOUR = 60 * MINUTE;
-    static final long DAY = 24 * HOUR;
+public final class Town {
+    public static final long MINUTE = 60_000;
+    public static final long HOUR = 60 * MINUTE;
+    public static final long DAY = 24 * HOUR;
     /** A midnight in UTC. */
-    static final long START = 20_000 * DAY;
+    public static final long START = 20_000 * DAY;
 
     private static final long TICK = 1000;
     /** As a planner would, it looks at each sensor now and then, and reads one that is worth a few of its neighbours. */
@@ -25,26 +27,26 @@ final class Town {
     private static final float SENTINEL_WORTH = 2;
 
     /** Changes what a sensor reads. */
-    interface Weather {
+    public interface Weather {
         double apply(int slot, double calm);
     }
 
     final Kind kind;
-    final int size;
-    final SensorTable table;
-    Forecaster forecaster;
-    Weather weather = (_, calm) -> calm;
+    public final int size;
+    public final SensorTable table;
+    public Forecaster forecaster;
+    public Weather weather = (_, calm) -> calm;
     /** How many times faster than usual the values move. */
     double liveliness = 1;
 
-    long now = START;
+    public long now = START;
     int sentinelReads;
 
     private final SplittableRandom random;
     private final double[] states;
     private final long[] movedMillis;
 
-    Town(Kind kind, int size) {
+    public Town(Kind kind, int size) {
         this(kind, size, 1);
     }
 
@@ -83,7 +85,7 @@ final class Town {
     }
 
     /** A replica that has only what a snapshot holds. */
-    Forecaster restored() {
+    public Forecaster restored() {
         Forecaster copy = newForecaster();
         IntStream.range(0, size).forEach(slot -> copy.importModel(slot, forecaster.exportModel(slot)));
         copy.importShared(forecaster.exportShared());
@@ -91,7 +93,7 @@ final class Town {
     }
 
     /** Values move once a minute. Even bays are twenty times as busy from 08:00 to 10:00, and odd ones never. */
-    double truth(int slot) {
+    public double truth(int slot) {
         for (; movedMillis[slot] + MINUTE <= now; movedMillis[slot] += MINUTE) {
             double state = states[slot];
             boolean rush = slot % 2 == 0 && movedMillis[slot] % DAY / (2 * HOUR) == 4;
@@ -106,7 +108,7 @@ final class Town {
     }
 
     /** Polls every sensor for some days, and loads models fitted to that. */
-    Fitter loadHistory(int days) {
+    public Fitter loadHistory(int days) {
         int rows = (int) (days * DAY / (2 * MINUTE));
         long from = now;
         long[] times = IntStream.rangeClosed(1, rows)
@@ -129,12 +131,12 @@ final class Town {
         return History.ofSamples(times, values);
     }
 
-    void read(int slot) {
+    public void read(int slot) {
         forecaster.learn(slot, truth(slot), now);
     }
 
     /** Lets time pass, reading each sensor so many times an hour on average, and the sentinels. */
-    void run(long millis, double readsPerHour, Forecaster... followers) {
+    public void run(long millis, double readsPerHour, Forecaster... followers) {
         double owed = 0;
         for (long end = now + millis; now < end; now += TICK) {
             for (int slot = (int) (now / TICK % LOOK_TICKS); slot < size; slot += LOOK_TICKS) {

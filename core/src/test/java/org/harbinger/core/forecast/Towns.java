@@ -9,6 +9,7 @@ import org.harbinger.api.Family;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Range;
 import org.harbinger.api.Sensor;
+import org.harbinger.core.forecast.model.LearningRules;
 import org.harbinger.core.search.ForecastTime;
 import org.harbinger.core.table.SensorTable;
 

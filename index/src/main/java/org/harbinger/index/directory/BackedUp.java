@@ -9,7 +9,7 @@ import org.harbinger.api.Liabilities;
 import org.harbinger.api.Reading;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.forecast.Forecaster;
-import org.harbinger.core.forecast.Habits;
+import org.harbinger.core.forecast.model.Habits;
 import org.harbinger.index.directory.wire.Intent;
 import org.harbinger.index.shard.LocationEpochs;
 import org.harbinger.index.shard.LostLedgers;

@@ -27,7 +27,7 @@ import org.harbinger.cluster.Replicas;
 import org.harbinger.cluster.Rpc;
 import org.harbinger.cluster.Versions;
 import org.harbinger.core.forecast.Forecaster;
-import org.harbinger.core.forecast.Habits;
+import org.harbinger.core.forecast.model.Habits;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.RetryDeadline;
 import org.harbinger.index.directory.BulkRows.Outcome;

@@ -3,7 +3,7 @@ package org.harbinger.index.shard;
 import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Kind;
 import org.harbinger.core.forecast.Forecaster;
-import org.harbinger.core.forecast.Habits;
+import org.harbinger.core.forecast.model.Habits;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.core.table.TimeInterval;
 import org.harbinger.core.table.UplinkSchedules.Schedule;

@@ -2,7 +2,7 @@ package org.harbinger.index.shard;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import org.harbinger.api.Refusal;
-import org.harbinger.core.forecast.Habits;
+import org.harbinger.core.forecast.model.Habits;
 import org.harbinger.core.search.EvidenceAge;
 import org.harbinger.core.table.TimeInterval;
 import org.harbinger.core.table.UplinkSchedules;

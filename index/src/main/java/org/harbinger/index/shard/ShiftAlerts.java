@@ -13,7 +13,7 @@ import org.harbinger.api.Kind;
 import org.harbinger.cluster.Group;
 import org.harbinger.cluster.Replicas;
 import org.harbinger.cluster.Rpc;
-import org.harbinger.core.forecast.Alerts;
+import org.harbinger.core.forecast.neighbours.Alerts;
 import org.harbinger.core.geo.Cells;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Service;

@@ -18,7 +18,7 @@ import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
-import org.harbinger.core.forecast.History;
+import org.harbinger.core.forecast.model.History;
 import org.harbinger.index.IndexNode;
 import org.harbinger.index.KindModels;
 import org.harbinger.index.TestCluster;

@@ -24,7 +24,7 @@ import org.harbinger.api.Sensor;
 import org.harbinger.api.SensorDraft;
 import org.harbinger.api.SensorEstimate;
 import org.harbinger.api.SensorEstimate.Doubt;
-import org.harbinger.core.forecast.History;
+import org.harbinger.core.forecast.model.History;
 import org.harbinger.index.KindModels;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.directory.Registry;

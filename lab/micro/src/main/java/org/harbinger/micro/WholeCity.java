@@ -10,7 +10,7 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Query;
-import org.harbinger.core.forecast.Fitter;
+import org.harbinger.core.forecast.model.Fitter;
 import org.harbinger.core.geo.Cells;
 import org.harbinger.field.world.City;
 import org.harbinger.field.world.Timeline;

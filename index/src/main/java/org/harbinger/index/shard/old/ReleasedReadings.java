@@ -3,7 +3,7 @@ package org.harbinger.index.shard.old;
 import org.harbinger.api.Family;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Precision;
-import org.harbinger.core.forecast.LearningRules;
+import org.harbinger.core.forecast.model.LearningRules;
 import org.harbinger.core.search.EvidenceAge;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.core.table.TimeInterval;

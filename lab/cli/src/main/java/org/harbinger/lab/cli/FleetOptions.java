@@ -18,7 +18,7 @@ import org.harbinger.api.Sensor;
 import org.harbinger.cli.BadUsage;
 import org.harbinger.cli.FileOptions;
 import org.harbinger.cli.HistoryOptions;
-import org.harbinger.core.forecast.Sampling;
+import org.harbinger.core.forecast.model.Sampling;
 import org.harbinger.lab.savings.Fleet;
 import org.harbinger.lab.savings.Recording;
 import org.harbinger.transfer.BadFile;

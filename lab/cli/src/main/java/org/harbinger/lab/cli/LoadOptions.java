@@ -1,7 +1,7 @@
 package org.harbinger.lab.cli;
 
 import org.harbinger.api.Refusal;
-import org.harbinger.core.forecast.Fitter;
+import org.harbinger.core.forecast.model.Fitter;
 import org.harbinger.field.scenario.Durations;
 import org.harbinger.field.world.World;
 import org.harbinger.lab.plain.Sending;

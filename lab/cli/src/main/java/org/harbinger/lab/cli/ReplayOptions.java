@@ -2,7 +2,7 @@ package org.harbinger.lab.cli;
 
 import java.nio.file.Path;
 import java.time.Duration;
-import org.harbinger.core.forecast.Fitter;
+import org.harbinger.core.forecast.model.Fitter;
 import org.harbinger.field.scenario.Durations;
 import org.harbinger.field.scenario.Scenario;
 import org.harbinger.field.world.Timeline;

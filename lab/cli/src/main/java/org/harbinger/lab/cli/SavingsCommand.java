@@ -10,7 +10,7 @@ import org.harbinger.api.Kind;
 import org.harbinger.api.Range;
 import org.harbinger.cli.BadUsage;
 import org.harbinger.cli.ProgressBar;
-import org.harbinger.core.forecast.Fitter;
+import org.harbinger.core.forecast.model.Fitter;
 import org.harbinger.lab.savings.Fleet;
 import org.harbinger.lab.savings.Savings;
 import org.harbinger.lab.savings.SavingsPage;

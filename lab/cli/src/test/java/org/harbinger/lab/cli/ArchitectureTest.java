@@ -76,6 +76,19 @@ class ArchitectureTest {
         slices().matching("org.harbinger.index.(*)").should().beFreeOfCycles().check(CLASSES);
     }
 
+    /** The rest is public only so that the forecasts can have three packages. */
+    @Test
+    void thePartsOfTheForecastsAreEnteredOnlyByTheirDoors() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackage("org.harbinger.core.forecast..")
+                .should()
+                .dependOnClassesThat()
+                .haveNameMatching("org\\.harbinger\\.core\\.forecast\\.(model|neighbours)\\."
+                        + "(?!(Fitter|History|Sampling|Habits|LearningRules|Alerts)\\b).*")
+                .check(CLASSES);
+    }
+
     /** {@code ShardState} only holds and copies the {@code Arms}. */
     @Test
     void theRulesOfEarlierReleasesAreEnteredOnlyByTheirDoors() {

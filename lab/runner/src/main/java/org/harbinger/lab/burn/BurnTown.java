@@ -7,7 +7,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.harbinger.cluster.ClusterConfig;
-import org.harbinger.core.forecast.Fitter;
+import org.harbinger.core.forecast.model.Fitter;
 import org.harbinger.field.scenario.DeviceSpec;
 import org.harbinger.field.scenario.Event;
 import org.harbinger.field.scenario.Scenario;

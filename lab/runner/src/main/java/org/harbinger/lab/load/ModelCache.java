@@ -10,7 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.harbinger.core.forecast.Fitter;
+import org.harbinger.core.forecast.model.Fitter;
 import org.harbinger.field.world.Timeline;
 import org.harbinger.field.world.World;
 import org.harbinger.lab.evidence.LogFile;

@@ -21,7 +21,7 @@ import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
 import org.harbinger.api.WatchEvent;
 import org.harbinger.client.Watch;
-import org.harbinger.core.forecast.Habits;
+import org.harbinger.core.forecast.model.Habits;
 import org.harbinger.index.IndexNode;
 import org.harbinger.index.admin.ClusterStatus;
 import org.harbinger.index.calls.Futures;

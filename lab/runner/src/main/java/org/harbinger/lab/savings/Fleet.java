@@ -4,7 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.harbinger.api.Kind;
-import org.harbinger.core.forecast.Sampling;
+import org.harbinger.core.forecast.model.Sampling;
 
 /**
  * A user's sensors of one kind, with their history. Its last part is replayed, and only what came before trains the models.

@@ -4,7 +4,7 @@ import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.harbinger.api.Sensor;
-import org.harbinger.core.forecast.History;
+import org.harbinger.core.forecast.model.History;
 
 /**
  * One sensor's recorded rows, and what it is taken to have read between them. A log's value holds until the next row. A sample's value is

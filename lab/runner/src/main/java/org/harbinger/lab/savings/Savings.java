@@ -10,8 +10,8 @@ import java.util.stream.LongStream;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Query;
 import org.harbinger.api.Range;
-import org.harbinger.core.forecast.Fitter;
-import org.harbinger.core.forecast.History;
+import org.harbinger.core.forecast.model.Fitter;
+import org.harbinger.core.forecast.model.History;
 import org.harbinger.core.search.Scope;
 
 /** Replays the last part of a fleet's history at several levels of demand, and scores Harbinger and plain polling on the same searches. */

@@ -3,7 +3,7 @@ package org.harbinger.lab.replay;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
-import org.harbinger.core.forecast.Fitter;
+import org.harbinger.core.forecast.model.Fitter;
 import org.harbinger.field.scenario.Scenario;
 import org.harbinger.field.world.Timeline;
 import org.harbinger.field.world.World;
