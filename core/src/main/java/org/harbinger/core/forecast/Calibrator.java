@@ -54,7 +54,7 @@ final class Calibrator {
     static final int BYTES = Long.BYTES + 2 * LogOddsFilter.bytes(CELLS) + 2 * CELLS * Float.BYTES;
 
     /** Few readings test a younger forecast, so its correction shrinks with its age. */
-    private static final float FRESH_MILLIS = 1000f * Curve.KNOT_SECONDS[1];
+    private static final float FRESH_MILLIS = Curve.FIRST_KNOT_MILLIS;
 
     /** Moving levels are read again this many times as soon, which tests their young forecasts. */
     private static final float MOVED_HASTE = 6;

@@ -112,7 +112,7 @@ final class FullForecast {
         } else if (nowMillis < scratch.track.lastMillis) {
             seconds = 1;
         } else {
-            long knotMillis = nextKnotMillis(ageMillis);
+            long knotMillis = Curve.nextKnotMillis(ageMillis);
             // At most knots a forecast only bends. Where another curve starts it jumps, so a line must stop short of
             // that.
             long roundUp = knotMillis % Curve.STRIDE_MILLIS == 0 ? 0 : 999;
@@ -123,16 +123,6 @@ final class FullForecast {
             }
         }
         return new Timing(nowMillis, Math.max(1, seconds), seconds);
-    }
-
-    /** The first age after another at which a curve has a knot. */
-    private static long nextKnotMillis(long ageMillis) {
-        long strideMillis = Math.max(0, ageMillis) / Curve.STRIDE_MILLIS * Curve.STRIDE_MILLIS;
-        int knot = 0;
-        while (strideMillis + 1000L * Curve.KNOT_SECONDS[knot] <= ageMillis) {
-            knot++;
-        }
-        return strideMillis + 1000L * Curve.KNOT_SECONDS[knot];
     }
 
     /**
@@ -158,7 +148,7 @@ final class FullForecast {
     /** The second that holds a knot is a piece of its own. */
     private long endOfPiece(Timing timing, long fromSeconds) {
         long ageMillis = 1000 * (firstSecond(timing) + fromSeconds) - scratch.track.lastMillis;
-        return fromSeconds + Math.max(1, (nextKnotMillis(ageMillis) - ageMillis - 1) / 1000);
+        return fromSeconds + Math.max(1, (Curve.nextKnotMillis(ageMillis) - ageMillis - 1) / 1000);
     }
 
     /** The timing with which to store some lines: if any is unsure, its life ends when they are next to be checked. */

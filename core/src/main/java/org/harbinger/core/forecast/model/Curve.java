@@ -15,8 +15,9 @@ import org.harbinger.api.Kind;
  * <p>The first curve starts at the last reading. As that ages, a new one starts every {@link #STRIDE_MILLIS}.
  */
 public final class Curve {
-    public static final int[] KNOT_SECONDS = {0, 120, 240, 480, 960, 1920, 3840};
+    static final int[] KNOT_SECONDS = {0, 120, 240, 480, 960, 1920, 3840};
     static final int KNOTS = KNOT_SECONDS.length;
+    public static final long FIRST_KNOT_MILLIS = KNOT_SECONDS[1] * 1000L;
     public static final long STRIDE_MILLIS = KNOT_SECONDS[KNOTS - 2] * 1000L;
     static final int PARTS = 3;
     /** A knot's parameters: the log odds of staying, then each part's log weight, log scale and centre in scales. */
@@ -75,6 +76,16 @@ public final class Curve {
         parameters = new float[KNOTS * width];
         prepared = new float[KNOTS * width];
         knotSlopes = new float[2][width];
+    }
+
+    /** The first age after another at which a curve has a knot. */
+    public static long nextKnotMillis(long ageMillis) {
+        long strideMillis = Math.max(0, ageMillis) / STRIDE_MILLIS * STRIDE_MILLIS;
+        int knot = 0;
+        while (strideMillis + 1000L * KNOT_SECONDS[knot] <= ageMillis) {
+            knot++;
+        }
+        return strideMillis + 1000L * KNOT_SECONDS[knot];
     }
 
     public static int strideAt(long ageMillis) {

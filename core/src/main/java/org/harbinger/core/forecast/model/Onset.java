@@ -14,7 +14,7 @@ import org.harbinger.api.Kind;
  * maximisation. Any thread may forecast; the rest is the writer's.
  */
 public final class Onset {
-    static final long MILLIS = 1000L * Curve.KNOT_SECONDS[1];
+    static final long MILLIS = Curve.FIRST_KNOT_MILLIS;
 
     private static final int JUMPS = 0;
     private static final int WANDERS = 1;
