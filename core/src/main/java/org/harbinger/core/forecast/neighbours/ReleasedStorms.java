@@ -189,6 +189,4 @@ public final class ReleasedStorms {
         int row = (int) ((table.lat(slot) + 90) / SQUARE_DEGREES);
         return bySquare.get(row * COLUMNS + (int) ((table.lon(slot) + 180) / SQUARE_DEGREES) % COLUMNS);
     }
-
-    /** Hands over the model of a sensor that has been read, and keeps any change to it. */
 }
