@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.harbinger.api.ClusterGeneration;
+import org.harbinger.api.FeedGap;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Refusal;
@@ -64,6 +65,7 @@ final class Backups {
 
     private final Replay replay;
     private final Readiness readiness;
+    private final Upheavals upheavals;
     private final Consumer<String> log;
     private @Nullable Backup latest;
     private boolean restoring;
@@ -71,9 +73,10 @@ final class Backups {
     private boolean replaced;
     private boolean followsUnfinishedRestore;
 
-    Backups(Replay replay, Readiness readiness, Consumer<String> log) {
+    Backups(Replay replay, Readiness readiness, Upheavals upheavals, Consumer<String> log) {
         this.replay = replay;
         this.readiness = readiness;
+        this.upheavals = upheavals;
         this.log = log;
     }
 
@@ -84,7 +87,7 @@ final class Backups {
             log.accept("the operator gives up the restore");
             replay.judge().restoreEnds(replay.rig().simulation().nowMillis());
         }
-        Backups next = new Backups(replay, readiness, log);
+        Backups next = new Backups(replay, readiness, upheavals, log);
         next.latest = latest;
         next.metadataWasForced = metadataWasForced;
         next.followsUnfinishedRestore = restoring;
@@ -170,6 +173,7 @@ final class Backups {
 
     private CompletableFuture<Void> restoreUntilDone(Backup backup, boolean takesOver) {
         log.accept("the operator restores " + backup.sensors().size() + " sensors");
+        upheavals.begin(FeedGap.Cause.RESTORE);
         if (backup.ofRescue()) {
             replay.judge().rescueIsRestored();
         } else {

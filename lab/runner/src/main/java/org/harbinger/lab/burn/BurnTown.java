@@ -65,6 +65,15 @@ final class BurnTown {
                 - {share: 0.05, kind: bike-dock, shape: polygon, points: 200, radius_m: [500], min: [1], mode: top}
             """;
 
+    private static final String OTHER_FORMS = """
+                - {share: 0.12, kind: bike-dock, radius_m: [200, 2000], min: [1, 5], mode: any, limit: 5}
+                - {share: 0.08, kind: parking-bay, radius_m: [500], min: [1], mode: any, limit: 3, wait_ms: 0}
+                - {share: 0.12, kind: parking-bay, radius_m: [300, 2000], min: [1], mode: groups, limit: 5}
+                - {share: 0.1, kind: bike-dock, ids: 10, min: [0, 5], confidence: 1}
+                - {share: 0.1, kind: parking-bay, ids: 20, min: [0], wait_ms: 0}
+                - {share: 0.08, kind: bike-dock, radius_m: [2000], min_from: level, mode: reliable}
+            """;
+
     private static final long STORM_MILLIS = 100_000;
     private static final int SHARD_SENSORS = 60;
     private static final int DIRECTORY_PARTITIONS = 2;
@@ -89,11 +98,21 @@ final class BurnTown {
                 .toList());
     }
 
-    /** The same town, with polygons and routes in place of all but the first two lines, which {@link Readiness} relies on. */
+    /** The same town, where most queries are about polygons and routes. */
     static Scenario withShapes(Scenario town) {
-        return town.withTraffic(Scenario.parse(
-                        SCENARIO.replaceFirst("((?: +- .*\n){2})( +- .*\n)+", "$1" + SHAPE_QUERIES), "the shapes")
-                .traffic());
+        return withQueries(town, SHAPE_QUERIES);
+    }
+
+    /** The same town, where most queries ask for any matches, for groups, by id, or with each sensor's own bound. */
+    static Scenario withOtherForms(Scenario town) {
+        return withQueries(town, OTHER_FORMS);
+    }
+
+    /** Keeps the first two lines, which {@link Readiness} relies on. */
+    private static Scenario withQueries(Scenario town, String lines) {
+        return town.withTraffic(
+                Scenario.parse(SCENARIO.replaceFirst("((?: +- .*\n){2})( +- .*\n)+", "$1" + lines), "the queries")
+                        .traffic());
     }
 
     /** The same town, where each query that needs no verified match is about a later time. Herds stay about now. */

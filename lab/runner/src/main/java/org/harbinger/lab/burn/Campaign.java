@@ -81,9 +81,9 @@ public final class Campaign {
         row[2] += Math.min(1, steps.waits());
         row[3] += steps.forced() + steps.waits() == 0 ? 1 : 0;
         if (steps.forced() + steps.waits() > 0 && result.servers() >= Replicas.LARGEST_SIZE) {
-            String step = steps.forced() > 0 ? " forced a recovery" : " waited for the operator";
-            out.println("seed " + result.seed() + step + " on " + result.servers() + " servers, after "
-                    + String.join("; and after ", result.causesOfSteps()));
+            result.causesOfSteps()
+                    .forEach(cause -> out.println("seed " + result.seed() + " needed the operator on "
+                            + result.servers() + " servers, after " + cause));
             out.flush();
         }
     }

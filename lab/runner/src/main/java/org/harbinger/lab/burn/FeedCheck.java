@@ -8,7 +8,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.harbinger.api.FeedGap;
 import org.harbinger.api.FeedPage;
@@ -24,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the feed of readings, from one random server after another. Each sensor's numbers must rise, every reading that an answer showed
- * must come, and only a disaster may cause a gap. A gap excuses what was saved before it.
+ * must come, and a gap's cause must be one of the {@link Upheavals} since the reader last caught up. A gap excuses only what was shown
+ * since then.
  */
 final class FeedCheck {
     private static final int MOST_EXAMPLES = 2;
@@ -37,24 +37,30 @@ final class FeedCheck {
 
     private record Shown(Reading reading, long atMillis) {}
 
+    private record Excuse(long fromMillis, long untilMillis) {
+        boolean covers(Shown seen) {
+            return seen.atMillis >= fromMillis && seen.atMillis <= untilMillis;
+        }
+    }
+
     private final Replay replay;
     private final Simulation simulation;
     private final RandomGenerator random;
-    private final BooleanSupplier hadDisaster;
+    private final Upheavals upheavals;
     private final Map<Numbered, Shown> shown = new LinkedHashMap<>();
     private final Map<Numbered, FeedReading> fed = new HashMap<>();
     private final Map<String, Long> lastSeqs = new HashMap<>();
     private final List<String> failures = new ArrayList<>();
+    private final List<Excuse> excuses = new ArrayList<>();
     private @Nullable String cursor;
-    private long excusedUntilMillis = Long.MIN_VALUE;
     private long caughtUpAsOfMillis = Long.MIN_VALUE;
     private boolean ending;
 
-    FeedCheck(Replay replay, RandomGenerator random, BooleanSupplier hadDisaster) {
+    FeedCheck(Replay replay, RandomGenerator random, Upheavals upheavals) {
         this.replay = replay;
         this.simulation = replay.rig().simulation();
         this.random = random;
-        this.hadDisaster = hadDisaster;
+        this.upheavals = upheavals;
     }
 
     void start() {
@@ -73,11 +79,11 @@ final class FeedCheck {
         fed.values().forEach(line -> timesFed.add(line.id() + "@" + line.takenAtMillis()));
         shown.forEach((key, seen) -> {
             FeedReading line = fed.get(key);
-            boolean renumbered = excusedUntilMillis != Long.MIN_VALUE
+            boolean renumbered = !excuses.isEmpty()
                     && key.seq >= LEAST_RENUMBERING
-                    && (seen.reading.takenAtMillis() <= excusedUntilMillis
+                    && (seen.reading.takenAtMillis() <= excuses.getLast().untilMillis
                             || timesFed.contains(key.id + "@" + seen.reading.takenAtMillis()));
-            if (seen.atMillis > excusedUntilMillis
+            if (excuses.stream().noneMatch(excuse -> excuse.covers(seen))
                     && seen.atMillis <= endMillis
                     && !renumbered
                     && (line == null || (float) line.value().orElse(Double.NaN) != (float) seen.reading.value())) {
@@ -115,9 +121,9 @@ final class FeedCheck {
         cursor = page.cursor();
         FeedGap gap = page.gap();
         if (gap != null) {
-            excusedUntilMillis = simulation.nowMillis();
-            if (!hadDisaster.getAsBoolean()) {
-                fail("with no disaster, " + gap.describe());
+            excuses.add(new Excuse(caughtUpAsOfMillis, simulation.nowMillis()));
+            if (!upheavals.explain(gap.cause(), caughtUpAsOfMillis)) {
+                fail("nothing explains why " + gap.describe());
             }
             if (gap.cause() == FeedGap.Cause.OTHER_CLUSTER) {
                 lastSeqs.clear();

@@ -31,6 +31,9 @@ final class Workload {
     /** Apps also ask about later times in the seeds of these millions. */
     private static final List<Long> LATER_MILLIONS = List.of(16L, 26L);
 
+    /** Apps also ask for any matches, for groups and by id in the seeds of these millions. */
+    private static final List<Long> FORM_MILLIONS = List.of(34L, 44L);
+
     /** Apps also keep watches open in the seeds of these millions. */
     private static final List<Long> WATCH_MILLIONS = List.of(12L, 17L, 19L, 22L, 27L, 29L);
 
@@ -101,6 +104,9 @@ final class Workload {
         }
         if (SHAPE_MILLIONS.contains(seed / 1_000_000)) {
             return BurnTown.withShapes(played);
+        }
+        if (FORM_MILLIONS.contains(seed / 1_000_000)) {
+            return BurnTown.withOtherForms(played);
         }
         if (LATER_MILLIONS.contains(seed / 1_000_000)) {
             return BurnTown.withLaterTimes(played);
