@@ -18,7 +18,7 @@ final class UncertainTimes {
     /** Whether a push has no sure place beside the sensor's last, and has left the sensor unchecked. It must then not be taken. */
     static boolean disputes(ShardState state, int slot, Push push, double value, boolean unusable, long nowMillis) {
         NewestObservation known = state.newest.get(slot);
-        if (known == null || (!unusable && known.says(value))) {
+        if (known == null) {
             return false;
         }
         long lastMillis = state.uplinks.lastMillis(slot);
@@ -28,21 +28,36 @@ final class UncertainTimes {
         // As in UnusableReadings.
         long fromMillis = push.getTakenAtMs() - (unusable ? 1 : 0);
         long untilMillis = untilMillis(push);
+        // Neither a repeat nor a correction of an exact push shows whether it followed the span around it.
+        boolean restates = !push.hasSpanMs() && known.disputed() && push.getTakenAtMs() == lastMillis && lastMillis > known.when().earliestMillis();
         // A span that ends no later than the last is a repeat, or one that its source had sent before.
         boolean overlaps = push.hasSpanMs()
                 ? fromMillis <= lastMillis && lastMillis <= untilMillis && lastUntilMillis < untilMillis
-                : lastMillis < push.getTakenAtMs() && push.getTakenAtMs() <= lastUntilMillis;
+                : (lastMillis < push.getTakenAtMs() || restates) && push.getTakenAtMs() <= lastUntilMillis;
         long skewMillis = known.source() == Source.PUSHED ? 0 : ReadingOrder.MOST_CLOCK_ERROR_MILLIS;
         if (!overlaps || known.when().earliestMillis() > Math.max(untilMillis, lastUntilMillis) + skewMillis) {
             return false;
         }
         state.uplinks.setUntilMillis(slot, Math.max(untilMillis, lastUntilMillis));
-        if (!unusable && !known.disputed()) {
+        if (!unusable && known.says(value)) {
+            return false;
+        }
+        if (!unusable && !restates) {
             state.feed.admitted(
                     Pushes.observationIn(push, Source.PUSHED, value, nowMillis), ReadingOrder.Order.DISPUTED);
+            if (!push.hasSpanMs()) {
+                noteExact(state, slot, push);
+            }
         }
         ReadingOrder.dispute(state, slot, known);
         return true;
+    }
+
+    /** An exact push becomes the sensor's last, so that its repeat is known, and no span that may be earlier ends the doubt. */
+    private static void noteExact(ShardState state, int slot, Push push) {
+        state.uplinks.setLastMillis(slot, push.getTakenAtMs());
+        state.uplinks.setSecondTaken(slot, false);
+        Restatements.notePlainPush(state, slot);
     }
 
     /** Call it when a push has become the sensor's last. */

@@ -8,6 +8,8 @@ import org.harbinger.api.Range;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.TestCluster;
 import org.jspecify.annotations.Nullable;
+import java.util.Random;
+import java.util.ArrayList;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,6 +45,71 @@ class UncertainTimesTest {
 
         push(exact(9, 902));
         assertThat(matches()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"200, 300, ", "200, 1100, ", "801, 1100, false"})
+    void aSpanEndsThatDoubtOnlyIfItBeginsAfterTheExactPush(long from, long until, @Nullable Boolean matches) {
+        push(span(0, 100, 900), exact(9, 800));
+        restartAll();
+        push(span(0, from, until));
+
+        assertThat(matches()).isEqualTo(matches);
+    }
+
+    @Test
+    void aSpanThatAgreedWithOneExactPushIsStillComparedWithTheNext() {
+        push(exact(0, 400), span(0, 100, 900), exact(9, 800));
+
+        assertThat(matches()).isNull();
+    }
+
+    @Test
+    void noRepeatOrCorrectionOfTheExactPushEndsTheDoubt() {
+        push(span(0, 100, 900), exact(9, 800).asOf(startMillis + 850));
+        push(exact(9, 800).asOf(startMillis + 850));
+        assertThat(matches()).isNull();
+
+        push(exact(8, 800).asOf(startMillis + 5_000), exact(8, 700).asOf(startMillis + 6_000));
+        assertThat(matches()).isNull();
+
+        push(exact(9, 7_001).asOf(startMillis + 7_050));
+        assertThat(matches()).isTrue();
+    }
+
+    /** Spans come from one source in order, and exact pushes from another. Any may come again. */
+    @Test
+    void noSureLabelGoesAgainstAPushThatMayBeTheLatest() {
+        Random random = new Random(1);
+        for (int round = 0; round < 300; round++, startMillis += 1_000) {
+            cluster.runSeconds(1);
+            List<PushedReading> sent = new ArrayList<>();
+            long from = 1;
+            long until = 1;
+            long exact = 1;
+            for (int n = 0; n < 5; n++) {
+                double value = 9 * random.nextInt(2);
+                if (random.nextBoolean()) {
+                    from += 2 + 2 * random.nextInt(10);
+                    until = Math.max(from, until) + 2 + 2 * random.nextInt(12);
+                    sent.add(span(value, from, until));
+                } else {
+                    exact += 2 + 2 * random.nextInt(20);
+                    sent.add(exact(value, exact + 1));
+                }
+                push(sent.getLast(), sent.get(random.nextInt(sent.size())));
+                Boolean matches = matches();
+
+                long latestStart = sent.stream().mapToLong(PushedReading::takenAtMillis).max().orElseThrow();
+                long lastSpanStart = startMillis + from;
+                assertThat(sent)
+                        .as("%s after %s", matches, sent)
+                        .filteredOn(one -> one.takenUntilMillis() == 0
+                                ? one.takenAtMillis() == latestStart
+                                : one.takenAtMillis() == lastSpanStart && one.takenUntilMillis() >= latestStart)
+                        .allMatch(one -> matches == null || matches == one.value() > 5);
+            }
+        }
     }
 
     @Test

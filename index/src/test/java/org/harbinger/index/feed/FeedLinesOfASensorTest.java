@@ -77,6 +77,18 @@ class FeedLinesOfASensorTest {
     }
 
     @Test
+    void soHasOneWhoseSensorIsInDoubtAlready() {
+        long at = now();
+        PushedReading[] pushes = {
+            value(3, at - 900).takenUntil(at - 100), value(4, at - 600), value(20, at - 400), value(5, at - 500).takenUntil(at)
+        };
+        push(pushes);
+        push(pushes);
+
+        assertThat(lines()).containsExactly("1 3 push ok", "- 4 push in-doubt", "- 20 push in-doubt", "- 5 push in-doubt");
+    }
+
+    @Test
     void aCorrectionSaysSo() {
         long at = now();
         push(value(3, at - 500).asOf(at - 400));
