@@ -172,7 +172,7 @@ public final class Reporter {
                 Rates rate = rates.getOrDefault(group.id(), Rates.from(shard, nowNanos))
                         .at(shard, nowNanos);
                 newRates.put(group.id(), rate);
-                ShardInfo info = shard.info();
+                ShardInfo info = shard.ownInfo();
                 report.setSensors(info.getSensors())
                         .setToCell(info.getToCell())
                         .setQueriesPerS((float) rate.queries().perSecond())

@@ -72,6 +72,15 @@ final class Absorption {
         }
     }
 
+    /** How many live sensors lie beyond the range. */
+    static int guests(ShardState state) {
+        int guests = 0;
+        for (int slot = state.contents.firstGuestSlot().get(); slot < state.table.slots(); slot++) {
+            guests += state.table.isLive(slot) && state.table.cell(slot) >= state.contents.toCell() ? 1 : 0;
+        }
+        return guests;
+    }
+
     /** Whether a merge had better wait: it carries each sensor's model, but not what the donor knows of its districts' moves. */
     static boolean wouldLoseAStorm(ShardState state) {
         int step = Math.max(1, state.table.slots() / STORM_LOOKS);

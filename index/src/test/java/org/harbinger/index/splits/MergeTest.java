@@ -29,6 +29,7 @@ import org.harbinger.index.shard.wire.Command;
 import org.harbinger.index.shard.wire.Hold;
 import org.harbinger.index.shard.wire.Recover;
 import org.harbinger.index.shard.wire.StateHeader;
+import org.harbinger.index.admin.ClusterStatus;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -176,6 +177,21 @@ class MergeTest {
         merge();
 
         assertThat(seqs()).hasSize(20).containsExactlyInAnyOrderElementsOf(before);
+    }
+
+    @Test
+    void shouldCountEachSensorOnceThroughout() {
+        List<Sensor> sensors = twoShards();
+        cluster.admin().beginMerge(shards().getLast().group());
+        List<CompletableFuture<ClusterStatus>> statuses = new ArrayList<>();
+
+        for (int millis = 0; millis < 1_400; millis++) {
+            statuses.add(cluster.admin().status());
+            cluster.sim.runFor(Duration.ofMillis(1));
+        }
+
+        assertThat(shards()).hasSize(1);
+        assertThat(statuses.stream().map(status -> cluster.await(status).sensors()).distinct()).containsExactly((long) sensors.size());
     }
 
     @Test
