@@ -7,6 +7,11 @@ import java.util.List;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.audit.wire.UsageCount.Figure;
+import java.util.Random;
+import org.harbinger.index.ShardReplicas;
+import org.harbinger.index.metadata.ShardRange;
+import org.harbinger.core.geo.Cells;
+import org.harbinger.index.directory.Registry.Registered;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -95,6 +100,38 @@ class UsageTest {
         cluster.runSeconds(20);
 
         assertThat(total(Figure.GATEWAY_CONTACTS) - transmissions()).isEqualTo(transmitted ? 0 : 1);
+    }
+
+    /** As on a starved machine, where nothing fails. */
+    @Test
+    void shouldCountAProbeThatExpiredAtAStalledGateway() {
+        Sensor dock = docks.getFirst();
+        cluster.demand(dock);
+        cluster.runSeconds(10);
+
+        cluster.gateway(dock.gateway()).pause();
+        cluster.demand(dock);
+        cluster.runSeconds(3);
+        cluster.gateway(dock.gateway()).resume();
+        cluster.runSeconds(20);
+
+        assertThat(total(Figure.GATEWAY_CONTACTS) - transmissions()).isEqualTo(1);
+    }
+
+    @Test
+    void shouldCountNoContactTwiceWhileLeadersChangeAndShardsSplit() {
+        Random random = new Random(1);
+        for (int round = 0; round < 300; round++) {
+            Sensor dock = TestCluster.sensor("n" + round, random);
+            cluster.await(cluster.registry().put(dock));
+            var _ = cluster.startSearch("s0", TestCluster.verifying(dock));
+            cluster.sim.runFor(Duration.ofMillis(random.nextInt(250)));
+            ShardRange shard = cluster.node().topology().shardAt(TestCluster.KIND, Cells.of(dock.lat(), dock.lon()));
+            var _ = ShardReplicas.of(cluster, "s0").moveLeader(shard.group(), shard.members(), "s" + round % 3, Duration.ofSeconds(1));
+        }
+        cluster.runSeconds(60);
+
+        assertThat(total(Figure.GATEWAY_CONTACTS)).isEqualTo(transmissions()).isGreaterThan(200);
     }
 
     private long transmissions() {

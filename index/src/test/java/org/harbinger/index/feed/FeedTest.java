@@ -19,6 +19,8 @@ import org.harbinger.index.Minorities;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.metadata.BackupMark;
 import org.harbinger.index.metadata.ShardRange;
+import org.harbinger.knownbugs.KnownBug;
+import org.harbinger.sim.SimDisk;
 import org.junit.jupiter.api.Test;
 
 /** Paging, retention and gaps. */
@@ -163,6 +165,63 @@ class FeedTest {
 
         city.reader(null).catchUp().assertHasAll();
         assertThat(cluster.node().feed().lackingChunks()).isZero();
+    }
+
+    @Test
+    @KnownBug(value = "no report says which files a server lacks: journal/bugs/drain-outruns-the-feed.md", failsWith = "Expecting empty but was: .FeedGap.cause=LOST")
+    void soTheyDoIfEachIsStoppedOnceItIsDrained() {
+        TestCluster cluster = TestCluster.withThreeCopies(4, 3);
+        FeedCity city = new FeedCity(cluster, 60);
+        for (int round = 0; round < 30; round++) {
+            city.push(500);
+        }
+        cluster.runSeconds(20);
+        List<String> old = cluster.running();
+        // Their 12 MB then take as long to copy as a real feed does.
+        old.forEach(server -> cluster.sim.network().thin(cluster.machine(server), 1_000_000));
+        List.of("s3", "s4", "s5").forEach(cluster::start);
+        cluster.runSeconds(3);
+
+        old.forEach(server -> cluster.await(cluster.node("s5").admin().drain(server, true)));
+        for (int second = 0; second < 180; second++) {
+            cluster.runSeconds(1);
+            cluster.await(cluster.node("s5").admin().status()).servers().stream()
+                    .filter(server -> server.state().equals("drained") && cluster.machine(server.name()).isUp())
+                    .forEach(server -> cluster.machine(server.name()).crash());
+        }
+        assertThat(cluster.running()).doesNotContainAnyElementsOf(old);
+
+        city.reader(null).catchUp().assertHasAll();
+    }
+
+    @Test
+    void aLoneServerOnAnOldFolderGivesAGapUntilItHasANewReading() {
+        assertThat(readAfterAnOldFolder(0).causes()).containsExactly(Cause.LOST);
+    }
+
+    @Test
+    @KnownBug(value = "a cursor does not name the run that gave it: journal/bugs/old-folder-gives-no-gap.md", failsWith = "could not find the following elements: .LOST.")
+    void andAfterThatToo() {
+        assertThat(readAfterAnOldFolder(1).causes()).containsExactly(Cause.LOST);
+    }
+
+    /** The reader has the first of two rounds of pushes that are lost. */
+    private static FeedCity.Reader readAfterAnOldFolder(int newReadings) {
+        TestCluster cluster = new TestCluster(21, 1);
+        FeedCity city = new FeedCity(cluster, 10);
+        TestCluster.GATEWAYS.forEach(gateway -> cluster.gateway(gateway).crash());
+        city.push(1);
+        SimDisk.Image copy = cluster.machine("s0").disk().copy();
+        city.push(1);
+        String cursor = cluster.await(cluster.node().feed().read(new Feed.Ask(TestCluster.KIND, null, 100, 0), () -> true)).cursor();
+        city.push(1);
+
+        cluster.machine("s0").crash();
+        cluster.machine("s0").disk().restore(copy);
+        cluster.start("s0");
+        cluster.runSeconds(5);
+        city.push(newReadings);
+        return city.reader(cursor).catchUp();
     }
 
     @Test

@@ -24,6 +24,7 @@ import org.harbinger.runtime.Disk;
 import org.harbinger.runtime.Role;
 import org.harbinger.sim.Machine;
 import org.harbinger.sim.SimDisk;
+import org.harbinger.knownbugs.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -91,6 +92,24 @@ class MinorityTest {
         startAfter(cluster, List.of("s0", "s2"), 60);
 
         Minorities.assertRefused(cluster.sim, cluster.node("s0"), List.of("s1"));
+    }
+
+    @Test
+    @KnownBug(value = "it looks like a server that was behind: journal/no-recovery-from-a-minority.md", failsWith = "could not find the following element.s.: ..late..")
+    void shouldLoseNoWriteInSilenceBesideAnOldCopyThatNoMarkShows() {
+        create(3, 1);
+        cluster.machine("s2").losePower();
+        cluster.runSeconds(2);
+        SimDisk.Image old = cluster.machine("s1").disk().copy();
+        cluster.await(cluster.registry().put(TestCluster.sensor("late", new Random(3))));
+        cluster.running().forEach(server -> cluster.machine(server).losePower());
+        cluster.machine("s1").disk().restore(old);
+        startAfter(cluster, List.of("s1", "s2"), 60);
+
+        cluster.await(cluster.admin().forceRecovery(List.of("s0")));
+        cluster.runSeconds(20);
+
+        cluster.completeIds("s1").ifPresent(ids -> assertThat(ids).contains("late"));
     }
 
     @Test

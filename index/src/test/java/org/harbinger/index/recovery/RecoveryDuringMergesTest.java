@@ -17,6 +17,8 @@ import org.harbinger.index.metadata.ShardRange;
 import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.shard.ShardMachine;
 import org.harbinger.index.shard.wire.ShardInfo;
+import org.harbinger.knownbugs.KnownBug;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -37,6 +39,8 @@ class RecoveryDuringMergesTest {
 
     private final TestCluster cluster = TestCluster.withThreeCopies(2, 6);
     private final List<String> halts = new ArrayList<>();
+    private final List<Sensor> sensors = cluster.register(SENSORS);
+    private String survivor;
     private ShardRange lower;
     private ShardRange donor;
 
@@ -48,15 +52,39 @@ class RecoveryDuringMergesTest {
     @ParameterizedTest
     @MethodSource("steps")
     void shouldKeepEverySensorThatTheSurvivorHolds(Step stop, Step loss) {
+        List<String> report = recover(stop, loss);
+
+        Answer answer = cluster.search(survivor, TestCluster.everything());
+        if (loss == stop || stop.compareTo(Step.COMPLETE) >= 0 || answer.complete()) {
+            cluster.assertHolds(sensors);
+        } else if (stop == Step.FILLED) {
+            assertThat(TestCluster.ids(answer)).hasSize(SENSORS);
+        } else {
+            assertThat(TestCluster.ids(answer)).hasSize(SENSORS / 2);
+            assertThat(report).anyMatch(line -> line.contains("missing"));
+        }
+        assertThat(cluster.status().sensors()).isEqualTo(answer.rows().size());
+        assertThat(cluster.await(cluster.registry().putAll(sensors)).refused()).isEmpty();
+    }
+
+    @Test
+    @KnownBug(value = "its copy of the donor is deleted: journal/bugs/recovery-misses-a-merge.md", failsWith = "Expected size: 40 but was: 20")
+    void shouldKeepTheDonorsSensorsIfTheSurvivorMissedTheWholeMerge() {
+        recover(Step.NAMED, Step.ENDED);
+
+        assertThat(TestCluster.ids(cluster.search(survivor, TestCluster.everything()))).hasSize(SENSORS);
+    }
+
+    /** Gives the recovery's report. */
+    private List<String> recover(Step stop, Step loss) {
         cluster.sim.onHalt(halt -> halts.add(halt.getMessage() + " " + halt.getCause()));
-        List<Sensor> sensors = cluster.register(SENSORS);
         cluster.settle();
         cluster.await(cluster.admin().splitBusiest(1));
         cluster.runSeconds(60);
         cluster.settle();
         lower = cluster.node().topology().shardsOf(KIND).getFirst();
         donor = cluster.node().topology().shardsOf(KIND).getLast();
-        String survivor = lower.members().stream()
+        survivor = lower.members().stream()
                 .filter(donor.members()::contains)
                 .findFirst()
                 .orElseThrow();
@@ -77,17 +105,7 @@ class RecoveryDuringMergesTest {
         cluster.runSeconds(30);
 
         assertThat(halts).isEmpty();
-        Answer answer = cluster.search(survivor, TestCluster.everything());
-        if (loss == stop || stop.compareTo(Step.COMPLETE) >= 0 || answer.complete()) {
-            cluster.assertHolds(sensors);
-        } else if (stop == Step.FILLED) {
-            assertThat(TestCluster.ids(answer)).hasSize(SENSORS);
-        } else {
-            assertThat(TestCluster.ids(answer)).hasSize(SENSORS / 2);
-            assertThat(report).anyMatch(line -> line.contains("missing"));
-        }
-        assertThat(cluster.status().sensors()).isEqualTo(answer.rows().size());
-        assertThat(cluster.await(cluster.registry().putAll(sensors)).refused()).isEmpty();
+        return report;
     }
 
     private void runUntil(Step step, String server) {

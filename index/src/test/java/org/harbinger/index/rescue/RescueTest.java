@@ -24,6 +24,7 @@ import org.harbinger.index.rescue.Rescue.Aim;
 import org.harbinger.runtime.Disk;
 import org.harbinger.sim.Machine;
 import org.harbinger.sim.SimDisk;
+import org.harbinger.knownbugs.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -148,6 +149,24 @@ class RescueTest {
 
         assertServesNothing();
         MetadataWaits.assertWaitsFor(cluster, "s0 has been rescued");
+    }
+
+    @Test
+    @KnownBug(value = "nothing in the folder shows that the cluster grew: journal/rescue.md", failsWith = "Completed: Saved")
+    void shouldStopAClusterThatGrewAfterItsOneRescuedServerDied() {
+        cluster = new TestCluster(12, 3);
+        sensors = cluster.register(20);
+        cluster.settle();
+        cluster.machine("s2").losePower();
+        List.of("s3", "s4").forEach(cluster::start);
+        cluster.runSeconds(120);
+        all = cluster.running();
+        all.forEach(server -> cluster.machine(server).losePower());
+        Rescues.rescue(cluster, List.of("s2"));
+
+        MetadataWaits.startAfter(cluster, all, 60);
+
+        assertServesNothing();
     }
 
     private void assertServesNothing() {

@@ -21,6 +21,7 @@ import org.harbinger.index.metadata.ApiKey;
 import org.harbinger.runtime.Host;
 import org.harbinger.runtime.Loop;
 import org.harbinger.runtime.Role;
+import org.harbinger.knownbugs.KnownBug;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,6 +33,7 @@ class ReturningClusterTest {
     private static final Gateway NORTH = new Gateway("north", "north:1", 1_000, false);
     private static final Gateway SOUTH = new Gateway("south", "south:1", 1_000, false);
     private static final long HOUR_NANOS = 3_600_000_000_000L;
+    private static final String NOBODY_TELLS_IT = "neither cluster hears of the other: journal/replacing-a-cluster.md";
 
     private final TestCluster old = new TestCluster(3, 1);
     private final Host host = old.sim.addMachine("t0", Role.SERVER, 2).boot();
@@ -122,6 +124,78 @@ class ReturningClusterTest {
         // The manual allows reads at 260 s and 910 s, and then one every 130 s.
         assertThat(contacts()).hasSizeGreaterThanOrEqualTo(before + 8);
         assertThat(contactsInTheWorstHour()).isLessThanOrEqualTo(30);
+    }
+
+    /** This is why the id of a deleted gateway still counts as one that a restore paused. */
+    @Test
+    void shouldSpendNothingOfItEitherIfTheGatewayAndItsSensorAreAddedAgain() {
+        takeOver(stated);
+        old.await(next.registry().delete(DOCK.id()));
+        old.await(next.admin().deleteGateway("north"));
+        old.start("s0");
+        old.runSeconds(600);
+        demandFor(3_600, () -> old.demand(DOCK));
+
+        old.restartGateway("north");
+        old.machine("s0").crash();
+        old.await(next.admin().putGateways(List.of(NORTH)));
+        old.await(next.registry().put(DOCK));
+        int before = contacts().size();
+        demandFor(220, this::demandOfNext);
+
+        assertThat(contacts()).hasSize(before);
+    }
+
+    @Test
+    @KnownBug(value = NOBODY_TELLS_IT, failsWith = "to be less than or equal to: 30L")
+    void shouldKeepTheBudgetOfASensorThatGoesToAnotherGateway() {
+        takeOver(stated);
+        old.await(next.registry().put(Sensor.of(DOCK.id(), DOCK.kind(), "south", DOCK.lat(), DOCK.lon())));
+        old.start("s0");
+        old.runSeconds(10);
+
+        demandFor(3_600, () -> {
+            old.demand(DOCK);
+            demandOfNext();
+        });
+
+        assertThat(contactsInTheWorstHour()).isLessThanOrEqualTo(30);
+    }
+
+    @Test
+    @KnownBug(value = NOBODY_TELLS_IT, failsWith = "the old cluster saved it")
+    void shouldTakeNoWriteInTheOldCluster() {
+        old.restartGateway("north");
+        takeOver(stated);
+        old.start("s0");
+        old.runSeconds(10);
+
+        boolean saved = old.await(old.registry().put(TestCluster.named(DOCK, "late")).handle((_, failure) -> failure == null));
+
+        assertThat(saved).as("the old cluster saved it").isFalse();
+    }
+
+    @Test
+    @KnownBug(value = NOBODY_TELLS_IT, failsWith = "3[1-3]L to be less than or equal to: 30L")
+    void shouldKeepTheBudgetIfAGatewayPassesToAClusterThatRestoredNothing() {
+        old.await(next.admin().putGateways(List.of(NORTH)));
+        old.await(next.registry().put(DOCK));
+        old.start("s0");
+        old.runSeconds(900);
+        demandFor(3_400, () -> old.demand(DOCK));
+
+        old.machine("s0").crash();
+        old.restartGateway("north");
+        demandFor(200, this::demandOfNext);
+
+        assertThat(contactsInTheWorstHour()).isLessThanOrEqualTo(30);
+    }
+
+    private void demandFor(int seconds, Runnable demand) {
+        for (int second = 0; second < seconds; second += 20) {
+            demand.run();
+            old.runSeconds(20);
+        }
     }
 
     /** The old cluster may have been recovered under a clock that was years ahead. */

@@ -19,6 +19,8 @@ import org.harbinger.api.Sensor;
 import org.harbinger.api.WatchEvent;
 import org.harbinger.index.Merges;
 import org.harbinger.index.TestCluster;
+import org.harbinger.knownbugs.KnownBug;
+import org.harbinger.core.geo.Cells;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -27,6 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class BriefChangesTest {
     private static final Query HERE = TestCluster.everything().withArea(new Area.Circle(51.5, -0.12, 100));
     private static final double CLOSED = Double.NaN;
+    private static final String LAST_WORDS = "no later reading shows the gap: journal/bugs/watch-misses-last-words.md";
 
     private TestCluster cluster;
     private long takenMillis;
@@ -145,6 +148,44 @@ class BriefChangesTest {
     void oneReadingJustBeforeASplitRaisesNoAlarmWhileBothHalvesAreWatched(int seed) {
         throughSplits(
                 seed, 50_000, new double[] {20}, words -> assertThat(words).containsOnly("yes 20"));
+    }
+
+    @Test
+    @KnownBug(value = LAST_WORDS, failsWith = "to contain at least one of the following elements: ..no., .skipped..")
+    void soIsOneThatADoubtFollows() {
+        for (int seed = 1; seed <= 8; seed++) {
+            start(new TestCluster(seed, 3));
+            Random random = new Random(seed);
+            // The dock is then in the half that leaves.
+            cluster.await(cluster.registry()
+                    .putAll(IntStream.range(0, 1_000)
+                            .mapToObj(n -> TestCluster.sensor("n" + n, random))
+                            .filter(other -> Cells.of(other.lat(), other.lon()) < Cells.of(51.5, -0.12))
+                            .limit(20)
+                            .toList()));
+            cluster.settle();
+            push(20);
+            Heard watch = new Heard("s1", HERE);
+
+            push(CLOSED, 255);
+            cluster.await(cluster.admin().splitBusiest(1));
+            cluster.runSeconds(2);
+
+            assertThat(watch.words).containsAnyOf("no", "skipped");
+        }
+    }
+
+    @Test
+    @KnownBug(value = LAST_WORDS, failsWith = "to contain at least one of the following elements: ..yes 20., .skipped..")
+    void soIsAPeakJustBeforeAMove() {
+        start(new TestCluster(1, 3));
+        Heard watch = new Heard("s1", HERE);
+
+        push(20);
+        cluster.await(cluster.registry().put(dock("d", 51.5005)));
+        cluster.runSeconds(2);
+
+        assertThat(watch.words).containsAnyOf("yes 20", "skipped");
     }
 
     private void throughSplits(int seed, double radiusMeters, double[] upload, Consumer<List<String>> check) {
