@@ -18,8 +18,8 @@ Each run is `lab/promises/run.py`. The five promises held in all of them.
 |---|---|
 | P161 | [A tile was empty](bugs/empty-tile-as-majority-returns.md) as a shard got its majority back. Fixed. |
 | P17, from an earlier run | [`top` can skip a new match](bugs/top-skips-a-new-match.md) while a leader is late. It was staged in simulation, and has since been fixed. These runs had 200 cases and no break. |
-| P126 | A push's second value for one time was not listed as refused, while two servers were paused in turn. The right value was kept. Probably the server tried the push again after its first try was saved, so that the line was by then merely late. That is not proved or fixed. |
-| P27, P56, P75 and P152, from an earlier run on overloaded cores | None came back, and that record was gone. A starved server now fails `/readyz` on purpose, which is P56, and P27 and P75 are bounds on time. P152 is unexplained. It passed 129 cases here. |
+| P126 | A push's second value for one time was not listed as refused, while two servers were paused in turn. The right value was kept. [A second try](bugs/retried-push-lacks-a-refusal.md) gives the same in simulation. It is open. |
+| P27, P56, P75 and P152, from an earlier run on overloaded cores | None came back, and that record was gone. A starved server now fails `/readyz` on purpose, which is P56, and P27 and P75 are bounds on time. P152 passed 129 cases here, and has [a likely cause](bugs/usage-above-the-real-contacts.md). |
 
 The check itself had a fault: its new rule for the feed's gaps stopped the verdict at any page that got no reply. That is fixed, and `doctor.py` catches the lies for P118, P170, P180 and P181.
 

@@ -29,7 +29,10 @@ final class UncertainTimes {
         long fromMillis = push.getTakenAtMs() - (unusable ? 1 : 0);
         long untilMillis = untilMillis(push);
         // Neither a repeat nor a correction of an exact push shows whether it followed the span around it.
-        boolean restates = !push.hasSpanMs() && known.disputed() && push.getTakenAtMs() == lastMillis && lastMillis > known.when().earliestMillis();
+        boolean restates = !push.hasSpanMs()
+                && known.disputed()
+                && push.getTakenAtMs() == lastMillis
+                && lastMillis > known.when().earliestMillis();
         // A span that ends no later than the last is a repeat, or one that its source had sent before.
         boolean overlaps = push.hasSpanMs()
                 ? fromMillis <= lastMillis && lastMillis <= untilMillis && lastUntilMillis < untilMillis

@@ -4,14 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Random;
 import org.harbinger.api.Sensor;
+import org.harbinger.core.geo.Cells;
+import org.harbinger.index.ShardReplicas;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.audit.wire.UsageCount.Figure;
-import java.util.Random;
-import org.harbinger.index.ShardReplicas;
 import org.harbinger.index.metadata.ShardRange;
-import org.harbinger.core.geo.Cells;
-import org.harbinger.index.directory.Registry.Registered;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -127,7 +126,8 @@ class UsageTest {
             var _ = cluster.startSearch("s0", TestCluster.verifying(dock));
             cluster.sim.runFor(Duration.ofMillis(random.nextInt(250)));
             ShardRange shard = cluster.node().topology().shardAt(TestCluster.KIND, Cells.of(dock.lat(), dock.lon()));
-            var _ = ShardReplicas.of(cluster, "s0").moveLeader(shard.group(), shard.members(), "s" + round % 3, Duration.ofSeconds(1));
+            var _ = ShardReplicas.of(cluster, "s0")
+                    .moveLeader(shard.group(), shard.members(), "s" + round % 3, Duration.ofSeconds(1));
         }
         cluster.runSeconds(60);
 

@@ -2,14 +2,14 @@ package org.harbinger.index.devices;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import org.harbinger.api.PushedReading;
 import org.harbinger.api.Range;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.TestCluster;
 import org.jspecify.annotations.Nullable;
-import java.util.Random;
-import java.util.ArrayList;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -100,7 +100,10 @@ class UncertainTimesTest {
                 push(sent.getLast(), sent.get(random.nextInt(sent.size())));
                 Boolean matches = matches();
 
-                long latestStart = sent.stream().mapToLong(PushedReading::takenAtMillis).max().orElseThrow();
+                long latestStart = sent.stream()
+                        .mapToLong(PushedReading::takenAtMillis)
+                        .max()
+                        .orElseThrow();
                 long lastSpanStart = startMillis + from;
                 assertThat(sent)
                         .as("%s after %s", matches, sent)

@@ -80,12 +80,16 @@ class FeedLinesOfASensorTest {
     void soHasOneWhoseSensorIsInDoubtAlready() {
         long at = now();
         PushedReading[] pushes = {
-            value(3, at - 900).takenUntil(at - 100), value(4, at - 600), value(20, at - 400), value(5, at - 500).takenUntil(at)
+            value(3, at - 900).takenUntil(at - 100),
+            value(4, at - 600),
+            value(20, at - 400),
+            value(5, at - 500).takenUntil(at)
         };
         push(pushes);
         push(pushes);
 
-        assertThat(lines()).containsExactly("1 3 push ok", "- 4 push in-doubt", "- 20 push in-doubt", "- 5 push in-doubt");
+        assertThat(lines())
+                .containsExactly("1 3 push ok", "- 4 push in-doubt", "- 20 push in-doubt", "- 5 push in-doubt");
     }
 
     @Test

@@ -168,7 +168,9 @@ class FeedTest {
     }
 
     @Test
-    @KnownBug(value = "no report says which files a server lacks: journal/bugs/drain-outruns-the-feed.md", failsWith = "Expecting empty but was: .FeedGap.cause=LOST")
+    @KnownBug(
+            value = "no report says which files a server lacks: journal/bugs/drain-outruns-the-feed.md",
+            failsWith = "Expecting empty but was: .FeedGap.cause=LOST")
     void soTheyDoIfEachIsStoppedOnceItIsDrained() {
         TestCluster cluster = TestCluster.withThreeCopies(4, 3);
         FeedCity city = new FeedCity(cluster, 60);
@@ -186,7 +188,8 @@ class FeedTest {
         for (int second = 0; second < 180; second++) {
             cluster.runSeconds(1);
             cluster.await(cluster.node("s5").admin().status()).servers().stream()
-                    .filter(server -> server.state().equals("drained") && cluster.machine(server.name()).isUp())
+                    .filter(server -> server.state().equals("drained")
+                            && cluster.machine(server.name()).isUp())
                     .forEach(server -> cluster.machine(server.name()).crash());
         }
         assertThat(cluster.running()).doesNotContainAnyElementsOf(old);
@@ -200,7 +203,9 @@ class FeedTest {
     }
 
     @Test
-    @KnownBug(value = "a cursor does not name the run that gave it: journal/bugs/old-folder-gives-no-gap.md", failsWith = "could not find the following elements: .LOST.")
+    @KnownBug(
+            value = "a cursor does not name the run that gave it: journal/bugs/old-folder-gives-no-gap.md",
+            failsWith = "could not find the following elements: .LOST.")
     void andAfterThatToo() {
         assertThat(readAfterAnOldFolder(1).causes()).containsExactly(Cause.LOST);
     }
@@ -213,7 +218,9 @@ class FeedTest {
         city.push(1);
         SimDisk.Image copy = cluster.machine("s0").disk().copy();
         city.push(1);
-        String cursor = cluster.await(cluster.node().feed().read(new Feed.Ask(TestCluster.KIND, null, 100, 0), () -> true)).cursor();
+        String cursor = cluster.await(
+                        cluster.node().feed().read(new Feed.Ask(TestCluster.KIND, null, 100, 0), () -> true))
+                .cursor();
         city.push(1);
 
         cluster.machine("s0").crash();

@@ -20,11 +20,11 @@ import org.harbinger.index.Rescues;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.TokenHolder;
 import org.harbinger.index.metadata.Topology;
+import org.harbinger.knownbugs.KnownBug;
 import org.harbinger.runtime.Disk;
 import org.harbinger.runtime.Role;
 import org.harbinger.sim.Machine;
 import org.harbinger.sim.SimDisk;
-import org.harbinger.knownbugs.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -95,7 +95,9 @@ class MinorityTest {
     }
 
     @Test
-    @KnownBug(value = "it looks like a server that was behind: journal/no-recovery-from-a-minority.md", failsWith = "could not find the following element.s.: ..late..")
+    @KnownBug(
+            value = "it looks like a server that was behind: journal/no-recovery-from-a-minority.md",
+            failsWith = "could not find the following element.s.: ..late..")
     void shouldLoseNoWriteInSilenceBesideAnOldCopyThatNoMarkShows() {
         create(3, 1);
         cluster.machine("s2").losePower();

@@ -68,11 +68,14 @@ class RecoveryDuringMergesTest {
     }
 
     @Test
-    @KnownBug(value = "its copy of the donor is deleted: journal/bugs/recovery-misses-a-merge.md", failsWith = "Expected size: 40 but was: 20")
+    @KnownBug(
+            value = "its copy of the donor is deleted: journal/bugs/recovery-misses-a-merge.md",
+            failsWith = "Expected size: 40 but was: 20")
     void shouldKeepTheDonorsSensorsIfTheSurvivorMissedTheWholeMerge() {
         recover(Step.NAMED, Step.ENDED);
 
-        assertThat(TestCluster.ids(cluster.search(survivor, TestCluster.everything()))).hasSize(SENSORS);
+        assertThat(TestCluster.ids(cluster.search(survivor, TestCluster.everything())))
+                .hasSize(SENSORS);
     }
 
     /** Gives the recovery's report. */

@@ -21,10 +21,10 @@ import org.harbinger.index.metadata.RescueNote;
 import org.harbinger.index.metadata.Server;
 import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.rescue.Rescue.Aim;
+import org.harbinger.knownbugs.KnownBug;
 import org.harbinger.runtime.Disk;
 import org.harbinger.sim.Machine;
 import org.harbinger.sim.SimDisk;
-import org.harbinger.knownbugs.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -152,7 +152,9 @@ class RescueTest {
     }
 
     @Test
-    @KnownBug(value = "nothing in the folder shows that the cluster grew: journal/rescue.md", failsWith = "Completed: Saved")
+    @KnownBug(
+            value = "nothing in the folder shows that the cluster grew: journal/rescue.md",
+            failsWith = "Completed: Saved")
     void shouldStopAClusterThatGrewAfterItsOneRescuedServerDied() {
         cluster = new TestCluster(12, 3);
         sensors = cluster.register(20);

@@ -18,10 +18,10 @@ import org.harbinger.index.TestCluster;
 import org.harbinger.index.TestCluster.Transmission;
 import org.harbinger.index.directory.BackedUp;
 import org.harbinger.index.metadata.ApiKey;
+import org.harbinger.knownbugs.KnownBug;
 import org.harbinger.runtime.Host;
 import org.harbinger.runtime.Loop;
 import org.harbinger.runtime.Role;
-import org.harbinger.knownbugs.KnownBug;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -170,7 +170,8 @@ class ReturningClusterTest {
         old.start("s0");
         old.runSeconds(10);
 
-        boolean saved = old.await(old.registry().put(TestCluster.named(DOCK, "late")).handle((_, failure) -> failure == null));
+        boolean saved =
+                old.await(old.registry().put(TestCluster.named(DOCK, "late")).handle((_, failure) -> failure == null));
 
         assertThat(saved).as("the old cluster saved it").isFalse();
     }

@@ -20,6 +20,7 @@ import org.harbinger.index.Merges;
 import org.harbinger.index.Movers;
 import org.harbinger.index.ShardReplicas;
 import org.harbinger.index.TestCluster;
+import org.harbinger.index.admin.ClusterStatus;
 import org.harbinger.index.metadata.ShardRange;
 import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.metadata.wire.GroupEntry;
@@ -29,7 +30,6 @@ import org.harbinger.index.shard.wire.Command;
 import org.harbinger.index.shard.wire.Hold;
 import org.harbinger.index.shard.wire.Recover;
 import org.harbinger.index.shard.wire.StateHeader;
-import org.harbinger.index.admin.ClusterStatus;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -191,7 +191,10 @@ class MergeTest {
         }
 
         assertThat(shards()).hasSize(1);
-        assertThat(statuses.stream().map(status -> cluster.await(status).sensors()).distinct()).containsExactly((long) sensors.size());
+        assertThat(statuses.stream()
+                        .map(status -> cluster.await(status).sensors())
+                        .distinct())
+                .containsExactly((long) sensors.size());
     }
 
     @Test

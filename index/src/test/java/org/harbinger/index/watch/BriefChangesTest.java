@@ -17,10 +17,10 @@ import org.harbinger.api.Query;
 import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
 import org.harbinger.api.WatchEvent;
+import org.harbinger.core.geo.Cells;
 import org.harbinger.index.Merges;
 import org.harbinger.index.TestCluster;
 import org.harbinger.knownbugs.KnownBug;
-import org.harbinger.core.geo.Cells;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -176,7 +176,9 @@ class BriefChangesTest {
     }
 
     @Test
-    @KnownBug(value = LAST_WORDS, failsWith = "to contain at least one of the following elements: ..yes 20., .skipped..")
+    @KnownBug(
+            value = LAST_WORDS,
+            failsWith = "to contain at least one of the following elements: ..yes 20., .skipped..")
     void soIsAPeakJustBeforeAMove() {
         start(new TestCluster(1, 3));
         Heard watch = new Heard("s1", HERE);

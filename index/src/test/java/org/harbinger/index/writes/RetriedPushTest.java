@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
-import org.harbinger.index.directory.Registry.BulkResult;
 import org.harbinger.api.PushedReading;
-import org.harbinger.index.directory.Registry.RefusedRow;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.ShardReplicas;
 import org.harbinger.index.TestCluster;
+import org.harbinger.index.directory.Registry.BulkResult;
+import org.harbinger.index.directory.Registry.RefusedRow;
 import org.harbinger.knownbugs.KnownBug;
 import org.junit.jupiter.api.Test;
 
@@ -33,7 +33,11 @@ class RetriedPushTest {
 
     private BulkResult push(boolean leaderFails) {
         cluster.await(cluster.registry().put(new Sensor("d", TestCluster.KIND, "", 51.5, -0.12, "", 0, 0, false)));
-        String leader = cluster.settle().groups().stream().filter(group -> group.sensors() > 0).findFirst().orElseThrow().leader();
+        String leader = cluster.settle().groups().stream()
+                .filter(group -> group.sensors() > 0)
+                .findFirst()
+                .orElseThrow()
+                .leader();
         String other = leader.equals("s0") ? "s1" : "s0";
         long firstMillis = cluster.sim.nowMillis() / 10 * 10 - 99;
         cluster.await(cluster.registry().push(List.of(PushedReading.of("d", 1, firstMillis)), ""));
@@ -44,8 +48,10 @@ class RetriedPushTest {
         var result = cluster.node(other)
                 .registry()
                 .push(List.of(PushedReading.of("d", 5, firstMillis), PushedReading.of("d", 2, firstMillis + 10)), "");
-        SensorTable table = ShardReplicas.docks(cluster, leader).getFirst().contents().table();
-        assertThat(cluster.sim.runUntil(() -> table.value(table.slotOf("d")) == 2, Duration.ofSeconds(5))).isTrue();
+        SensorTable table =
+                ShardReplicas.docks(cluster, leader).getFirst().contents().table();
+        assertThat(cluster.sim.runUntil(() -> table.value(table.slotOf("d")) == 2, Duration.ofSeconds(5)))
+                .isTrue();
         if (leaderFails) {
             cluster.machine(leader).crash();
         }
