@@ -91,7 +91,7 @@ class UncertainTimesTest {
                 double value = 9 * random.nextInt(2);
                 if (random.nextBoolean()) {
                     from += 2 + 2 * random.nextInt(10);
-                    until = Math.max(from, until) + 2 + 2 * random.nextInt(12);
+                    until = Math.max(from, until) + 2 + 2L * random.nextInt(12);
                     sent.add(span(value, from, until));
                 } else {
                     exact += 2 + 2 * random.nextInt(20);
