@@ -15,6 +15,7 @@ import org.harbinger.api.Sensor;
 import org.harbinger.field.world.City;
 import org.harbinger.field.world.World;
 import org.harbinger.index.calls.Futures;
+import org.harbinger.lab.evidence.Blocks;
 import org.harbinger.lab.evidence.LoggedContact;
 import org.harbinger.lab.evidence.ReadBack;
 import org.harbinger.lab.evidence.RecentContacts;
@@ -194,11 +195,17 @@ final class Editor {
                 orKept(old.paused(), random.nextInt(4) == 0),
                 orKept(old.outOfService(), random.nextInt(5) == 0),
                 false,
-                orKept(old.attributes(), random.nextInt(3) == 0 ? Map.of() : Map.of(pick(TEXTS), pick(TEXTS))),
+                orKept(old.attributes(), drawAttributes(subject)),
                 "",
                 plain.heartbeatSeconds(),
                 plain.reach(),
                 plain.readsPerDay());
+    }
+
+    /** The checker takes a sensor's block and level to be the ones that it began with. */
+    private Map<String, String> drawAttributes(Subject subject) {
+        return Blocks.attributes(world, subject.number)
+                .with(random.nextInt(3) == 0 ? Map.of() : Map.of(pick(TEXTS), pick(TEXTS)));
     }
 
     private <T> T orKept(T old, T other) {

@@ -32,6 +32,11 @@ class BurnTest {
     }
 
     @Test
+    void aSeedWithGroupsAndIdsPasses() {
+        assertThat(Burn.run(44_640_000, _ -> {}).failures()).isEmpty();
+    }
+
+    @Test
     void aSeedWithWatchesOfPushingSensorsPasses() {
         assertThat(Burn.run(17_000_003, _ -> {}).failures()).isEmpty();
     }
