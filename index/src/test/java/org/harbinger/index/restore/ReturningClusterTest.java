@@ -126,9 +126,25 @@ class ReturningClusterTest {
         assertThat(contactsInTheWorstHour()).isLessThanOrEqualTo(30);
     }
 
-    /** This is why the id of a deleted gateway still counts as one that a restore paused. */
     @Test
-    void shouldSpendNothingOfItEitherIfTheGatewayAndItsSensorAreAddedAgain() {
+    void shouldGoOnReadingOtherSensorsWhenADeletedGatewayIsAddedAgain() {
+        takeOver(stated);
+        old.await(next.registry().put(Sensor.of(DOCK.id(), DOCK.kind(), "south", DOCK.lat(), DOCK.lon())));
+        old.await(next.admin().deleteGateway("north"));
+        old.runSeconds(1_000);
+        assertThat(old.refusal(next.admin().putGateways(List.of(NORTH))))
+                .hasMessageEndingWith("No answer came from: north");
+
+        old.restartGateway("north");
+        old.await(next.admin().putGateways(List.of(NORTH)));
+        int before = contacts().size();
+        demandFor(20, this::demandOfNext);
+
+        assertThat(contacts()).hasSizeGreaterThan(before);
+    }
+
+    @Test
+    void shouldCountASensorAsSpentIfItIsAddedAgainWithThatGateway() {
         takeOver(stated);
         old.await(next.registry().delete(DOCK.id()));
         old.await(next.admin().deleteGateway("north"));
