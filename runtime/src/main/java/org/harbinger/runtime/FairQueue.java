@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
  * next (Goyal, Vin and Cheng, "Start-time fair queueing", 1996), in short turns between which the loop reads its
  * sockets. Nothing runs while the network has yet to carry what was sent before.
  *
- * <p>A burst waits its turn. A line that stands without shrinking is an overload (after Nichols and Jacobson,
+ * <p>A {@link Burst} waits its turn. A line that stands without shrinking is an overload (after Nichols and Jacobson,
  * "Controlling queue delay", 2012), and until it has been calm again it takes only what it can start almost at once.
  * A job that has begun is never shed, since its work so far would be lost.
  */
@@ -42,20 +42,17 @@ public final class FairQueue {
 
     private static final long BACKED_UP_MEMORY_NANOS = 100_000_000;
 
-    /** A herd lasts two seconds, and so does the worst of a cold start. Until then neither differs from an overload. */
-    private static final long BURST_GROWTH_NANOS = 2_500_000_000L;
-    /** After that, its line must shrink fast enough to be gone in this long. In a surge there is little time to spare for it. */
-    private static final long BURST_DECLINE_NANOS = 12_000_000_000L;
-    /** A line that is working through costly steps is given this long after them to start shrinking. */
-    private static final long COSTLY_GRACE_NANOS = 250_000_000;
+    /** A line that has run no step for this long has been held up, or its caller has. */
+    private static final long PAUSE_NANOS = 100_000_000;
+    /** A line that stands this soon afterwards may hold only what piled up meanwhile. */
+    private static final long AFTER_PAUSE_NANOS = 500_000_000;
+
     /** Steps are costly when they take this many times what is usual in their line. */
     private static final double COSTLY_TIMES = 1.1;
     /** About how many steps the usual cost is a mean of, and how many the recent cost. */
     private static final int USUAL_STEPS = 4096;
 
     private static final int RECENT_STEPS = 256;
-    /** Our clients give up after five seconds. */
-    private static final long BURST_TIMEOUT_NANOS = 3_500_000_000L;
 
     /** A cold server's line would grow for longer than any caller waits, so it has only this much patience. */
     private static final long COLD_WAIT_NANOS = 300_000_000;
@@ -295,7 +292,7 @@ public final class FairQueue {
     private void publishBacklog() {
         long nanos = 0;
         for (Line line : waiting) {
-            nanos += (long) (line.steps.size() * line.recentStepNanos);
+            nanos += (long) line.workNanos();
         }
         backlogNanos = nanos;
     }
@@ -319,11 +316,8 @@ public final class FairQueue {
         private long usedNanos;
         private int jobs;
 
-        private long stoodFromNanos;
-        /** From when a standing line has to shrink. */
-        private long shrinkFromNanos;
-        /** The most steps since the line began to stand; 0 if it is not standing. */
-        private int longest;
+        /** Null unless the line is standing. */
+        private @Nullable Burst burst;
         /** The mean cost of a step while the line is not standing. */
         private double usualStepNanos;
 
@@ -332,6 +326,8 @@ public final class FairQueue {
 
         private long overloadedUntilNanos = clock.monotonicNanos();
         private long pacedFromNanos = overloadedUntilNanos;
+        private long ranNanos = overloadedUntilNanos;
+        private long pauseEndedNanos = overloadedUntilNanos;
         private int stepsInPeriod;
         private int stepsInLastPeriod;
 
@@ -368,6 +364,10 @@ public final class FairQueue {
         }
 
         void runNext(long nowNanos) {
+            if (nowNanos - ranNanos > PAUSE_NANOS) {
+                pauseEndedNanos = nowNanos;
+            }
+            ranNanos = nowNanos;
             shed(nowNanos);
             if (steps.isEmpty()) {
                 return;
@@ -393,43 +393,41 @@ public final class FairQueue {
         void stepTook(long costNanos) {
             usedNanos += costNanos;
             recentStepNanos += (costNanos - recentStepNanos) / RECENT_STEPS;
-            if (longest == 0) {
+            if (burst == null) {
                 usualSteps = Math.min(usualSteps + 1, USUAL_STEPS);
                 usualStepNanos += (costNanos - usualStepNanos) / usualSteps;
             }
         }
 
-        /**
-         * Whether the line is working through a burst of costly steps, and should get to its end in time. More cheap steps
-         * then join than costly ones leave, so the line gets longer while the work in it gets less.
-         */
-        private boolean isServingCostlyBurst() {
-            return steps.getFirst().sinceNanos - stoodFromNanos < BURST_GROWTH_NANOS
-                    && recentStepNanos > COSTLY_TIMES * usualStepNanos
-                    && steps.size() * recentStepNanos < BURST_TIMEOUT_NANOS;
+        /** About how long its waiting steps would take. */
+        double workNanos() {
+            return steps.size() * recentStepNanos;
+        }
+
+        private void lookForOverload(long nowNanos) {
+            long waitNanos = waitNanos(nowNanos);
+            if (waitNanos <= SHORT_WAIT_NANOS) {
+                burst = null;
+                return;
+            }
+            if (burst == null) {
+                burst = new Burst(nowNanos, waitNanos);
+            }
+            if (nowNanos - pauseEndedNanos < AFTER_PAUSE_NANOS) {
+                burst.notePause();
+            }
+            burst.noteSize(jobs, workNanos(), nowNanos);
+            if (recentStepNanos > COSTLY_TIMES * usualStepNanos && workNanos() < Burst.TIMEOUT_NANOS) {
+                burst.noteCostlySteps(steps.getFirst().sinceNanos, nowNanos);
+            }
+            if (burst.isOverload(jobs, waitNanos, cold ? COLD_WAIT_NANOS : Burst.TIMEOUT_NANOS, nowNanos)) {
+                noteOverload(nowNanos);
+            }
         }
 
         /** Drops the steps at the front that nobody wants, or that have waited too long. */
         void shed(long nowNanos) {
-            long waitNanos = waitNanos(nowNanos);
-            if (waitNanos <= SHORT_WAIT_NANOS) {
-                longest = 0;
-            } else {
-                if (longest == 0) {
-                    stoodFromNanos = nowNanos;
-                    shrinkFromNanos = nowNanos + BURST_GROWTH_NANOS;
-                } else if (shrinkFromNanos - nowNanos < COSTLY_GRACE_NANOS && isServingCostlyBurst()) {
-                    shrinkFromNanos = nowNanos + COSTLY_GRACE_NANOS;
-                }
-                longest = Math.max(longest, steps.size());
-                double shareAllowed = 1 - (double) (nowNanos - shrinkFromNanos) / BURST_DECLINE_NANOS;
-                // One long pause of the process makes every step late, and is no overload.
-                boolean late =
-                        Math.min(waitNanos, nowNanos - stoodFromNanos) > (cold ? COLD_WAIT_NANOS : BURST_TIMEOUT_NANOS);
-                if (late || steps.size() > shareAllowed * longest) {
-                    noteOverload(nowNanos);
-                }
-            }
+            lookForOverload(nowNanos);
             while (!steps.isEmpty()) {
                 Job first = steps.getFirst().job;
                 boolean late = isOverloaded(nowNanos) && !first.begun && waitNanos(nowNanos) > OVERLOAD_TIMEOUT_NANOS;
@@ -445,7 +443,7 @@ public final class FairQueue {
             Queued first = steps.remove();
             if (steps.isEmpty()) {
                 waiting.remove(this);
-                longest = 0;
+                burst = null;
             }
             return first;
         }

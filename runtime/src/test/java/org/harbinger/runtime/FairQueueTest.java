@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A queue on a model loop, whose clock moves only as steps work or the loop idles. */
@@ -41,6 +42,9 @@ class FairQueueTest implements Loop, Clock {
         boolean givesWay;
         long gapNanos;
         long nextNanos = nowNanos;
+        /** Its further requests wait, unseen by the queue, until one of these is free. */
+        int connections = Integer.MAX_VALUE;
+
         int served;
         int refused;
         long longestNanos;
@@ -60,12 +64,14 @@ class FairQueueTest implements Loop, Clock {
                 refused++;
                 return;
             }
+            connections--;
             job.setGivesWay(givesWay);
             job.queue(step(() -> end(job, sentNanos, true), () -> end(job, sentNanos, false)));
         }
 
         void end(FairQueue.Job job, long sentNanos, boolean whole) {
             nowNanos += whole ? costNanos : 0;
+            connections++;
             served += whole ? 1 : 0;
             refused += whole ? 0 : 1;
             longestNanos = Math.max(longestNanos, nowNanos - sentNanos);
@@ -97,6 +103,70 @@ class FairQueueTest implements Loop, Clock {
         }
 
         assertThat(answered[0] * MILLI / 5).isGreaterThan(nowNanos / 4);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100000, 1", "35000, 2", "15000, 3"})
+    void theFasterAFloodFillsItsPoolOfConnectionsTheSoonerItIsRefused(int perSecond, int seconds) {
+        App flood = new App("app", false, MILLI / 10, 5_000);
+        flood.connections = 1_024;
+        run(1);
+        flood.gapNanos = SECOND / perSecond;
+        run(seconds);
+        assertThat(flood.refused).isPositive();
+        run(1);
+        assertThat(flood.served).isGreaterThan(9_500);
+        assertThat(flood.longestNanos).isLessThan(55 * MILLI);
+    }
+
+    @Test
+    void aHerdThatFillsItsPoolOfConnectionsIsAnswered() {
+        App herd = new App("app", false, MILLI / 10, 2_000);
+        herd.connections = 1_024;
+        run(1);
+        herd.gapNanos = SECOND / 20_000;
+        run(2); // It takes this long to send one second's requests.
+        assertThat(herd.refused).isZero();
+        herd.gapNanos = SECOND / 2_000;
+        run(3);
+        assertThat(herd.refused).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void whatPiledUpBehindAFullPoolDuringAStallIsAnswered(int seconds) {
+        App app = new App("app", false, MILLI / 10, 5_000);
+        app.connections = 1_024;
+        run(1);
+        nowNanos += seconds * SECOND;
+        run(seconds + 1);
+        assertThat(app.refused).isZero();
+    }
+
+    @Test
+    void aBatchThatFillsASmallPoolAtOnceHasTheUsualPatience() {
+        App batch = new App("app", false, MILLI, 100);
+        batch.connections = 200;
+        run(1);
+        batch.gapNanos = 1;
+        run(2);
+        assertThat(batch.refused).isZero();
+    }
+
+    @Test
+    void aLineIsNotShrinkingWhileItsJobsOnlyGoOnToWaitForSomethingElse() {
+        App flood = new App("app", false, MILLI / 10, 20_000);
+        flood.connections = 2_048;
+        run(2);
+        for (int i = 0; i < 1_500; i++) {
+            flood.connections--;
+            while (flood.connections < 0) {
+                tasks.remove().run();
+            }
+            assertThat(queue.admit("app", false)).isNotNull();
+        }
+        run(1);
+        assertThat(flood.refused).isPositive();
     }
 
     @Test
@@ -362,7 +432,7 @@ class FairQueueTest implements Loop, Clock {
         }
         for (long endNanos = nowNanos + seconds * SECOND; nowNanos < endNanos; ) {
             for (App app : apps) {
-                for (; app.nextNanos <= nowNanos; app.nextNanos += app.gapNanos) {
+                for (; app.nextNanos <= nowNanos && app.connections > 0; app.nextNanos += app.gapNanos) {
                     app.send(app.nextNanos);
                 }
             }
