@@ -30,6 +30,9 @@ public final class FairQueue {
      */
     private static final int SOCKET_SHARES = 2;
 
+    /** One look takes in only so many sockets. After one in which this many requests were refused, more are probably waiting. */
+    private static final int BUSY_LOOK_REFUSALS = NettyTransport.SOCKETS_A_LOOK / 2;
+
     private static final long LONGEST_TURN_NANOS = 16_000_000;
     /** What any step is charged, so that lines take turns on a clock that work does not move. */
     private static final long LEAST_STEP_NANOS = 5_000;
@@ -156,6 +159,7 @@ public final class FairQueue {
     private volatile long backedUpUntilNanos;
     private volatile long backlogNanos;
     private volatile boolean cold;
+    private int refusedInLook;
     private boolean turnDue;
     private boolean inStep;
 
@@ -243,13 +247,20 @@ public final class FairQueue {
      * look at the sockets lasts so long that every job admitted during it would be shed, and nothing answered.
      */
     public void catchUp() {
-        if (!inStep && !waiting.isEmpty() && clock.monotonicNanos() - waitingFromNanos >= SOCKET_SHARES * TURN_NANOS) {
+        if (!inStep && isOwedTurn()) {
             work();
         }
     }
 
+    private boolean isOwedTurn() {
+        return !waiting.isEmpty() && clock.monotonicNanos() - waitingFromNanos >= SOCKET_SHARES * TURN_NANOS;
+    }
+
     private void turn() {
-        boolean networkFull = work();
+        // A request that lies unread can be neither refused nor put before others, so the sockets get their full share.
+        boolean socketsFirst = refusedInLook >= BUSY_LOOK_REFUSALS && !isOwedTurn();
+        refusedInLook = 0;
+        boolean networkFull = !socketsFirst && work();
         turnDue = !waiting.isEmpty();
         if (turnDue) {
             // A timer, unlike a queued task, runs after the loop has looked at its sockets.
@@ -349,6 +360,7 @@ public final class FairQueue {
                 return true;
             }
             noteOverload(nowNanos);
+            refusedInLook++;
             return false;
         }
 

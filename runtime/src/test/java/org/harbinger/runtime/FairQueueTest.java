@@ -105,6 +105,25 @@ class FairQueueTest implements Loop, Clock {
         assertThat(answered[0] * MILLI / 5).isGreaterThan(nowNanos / 4);
     }
 
+    @Test
+    void socketsGetTheirShareOfALoopThatTakesInOnlySomeOfThemAtEachLook() {
+        App flood = new App("flood", false, MILLI / 5, 1);
+        long socketNanos = 0;
+        while (nowNanos < 5 * SECOND) {
+            for (int request = 0; request < NettyTransport.SOCKETS_A_LOOK; request++) {
+                queue.catchUp();
+                nowNanos += MILLI / 125;
+                socketNanos += MILLI / 125;
+                flood.send(nowNanos);
+            }
+            if (!tasks.isEmpty()) {
+                tasks.remove().run();
+            }
+        }
+
+        assertThat((double) socketNanos / nowNanos).isBetween(0.6, 0.7);
+    }
+
     @ParameterizedTest
     @CsvSource({"100000, 1", "35000, 2", "15000, 3"})
     void theFasterAFloodFillsItsPoolOfConnectionsTheSoonerItIsRefused(int perSecond, int seconds) {
