@@ -39,6 +39,10 @@ final class Burst {
         this.shrinkFromNanos = nowNanos + GROWTH_NANOS;
     }
 
+    long lastedNanos(long nowNanos) {
+        return nowNanos - stoodFromNanos;
+    }
+
     /** The line ran nothing for a while. What piled up meanwhile comes all at once, which says nothing of the caller's pace. */
     void notePause() {
         if (!followsPause) {

@@ -45,6 +45,11 @@ public final class FairQueue {
 
     private static final long BACKED_UP_MEMORY_NANOS = 100_000_000;
 
+    /** A line that has stood for this long is more than a pause's backlog, and counts as pressed for a while. */
+    private static final long PRESSED_AFTER_NANOS = 100_000_000;
+
+    private static final long PRESSED_FOR_NANOS = 1_000_000_000;
+
     /** A line that has run no step for this long has been held up, or its caller has. */
     private static final long PAUSE_NANOS = 100_000_000;
     /** A line that stands this soon afterwards may hold only what piled up meanwhile. */
@@ -337,6 +342,7 @@ public final class FairQueue {
 
         private long overloadedUntilNanos = clock.monotonicNanos();
         private long pacedFromNanos = overloadedUntilNanos;
+        private long pressedUntilNanos = overloadedUntilNanos;
         private long ranNanos = overloadedUntilNanos;
         private long pauseEndedNanos = overloadedUntilNanos;
         private int stepsInPeriod;
@@ -428,6 +434,9 @@ public final class FairQueue {
             if (nowNanos - pauseEndedNanos < AFTER_PAUSE_NANOS) {
                 burst.notePause();
             }
+            if (burst.lastedNanos(nowNanos) > PRESSED_AFTER_NANOS) {
+                notePressure(nowNanos);
+            }
             burst.noteSize(jobs, workNanos(), nowNanos);
             if (recentStepNanos > COSTLY_TIMES * usualStepNanos && workNanos() < Burst.TIMEOUT_NANOS) {
                 burst.noteCostlySteps(steps.getFirst().sinceNanos, nowNanos);
@@ -466,6 +475,13 @@ public final class FairQueue {
 
         private void noteOverload(long nowNanos) {
             overloadedUntilNanos = nowNanos + (isNetworkBound(nowNanos) ? NETWORK_CALM_NANOS : CALM_NANOS);
+            notePressure(nowNanos);
+        }
+
+        private void notePressure(long nowNanos) {
+            if (!isNetworkBound(nowNanos)) {
+                pressedUntilNanos = nowNanos + PRESSED_FOR_NANOS;
+            }
         }
 
         private boolean isOverloaded(long nowNanos) {
@@ -504,6 +520,11 @@ public final class FairQueue {
         /** Whether the steps that it queues from now on let others of their line go first, for a short while. */
         public void setGivesWay(boolean givesWay) {
             this.givesWay = givesWay;
+        }
+
+        /** Whether its line has lately had more work than the loop could do, so that it should leave out what it can. */
+        public boolean isPressed() {
+            return line.pressedUntilNanos - clock.monotonicNanos() > 0;
         }
 
         /** Charges the job's line for work that will be done outside any step. */

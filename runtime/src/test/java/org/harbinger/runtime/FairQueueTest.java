@@ -256,6 +256,26 @@ class FairQueueTest implements Loop, Clock {
     }
 
     @Test
+    void onlyALineThatKeepsStandingIsPressedAndOnlyForAWhile() {
+        App flood = new App("flood", false, MILLI / 10, 3_000);
+        var _ = new App("modest", false, MILLI / 10, 1_000);
+        run(1);
+        nowNanos += 50 * MILLI;
+        run(1);
+        assertThat(queue.admit("flood", false).isPressed()).isFalse();
+
+        flood.gapNanos = SECOND / 12_000;
+        run(1);
+        assertThat(flood.refused).isZero();
+        assertThat(queue.admit("flood", false).isPressed()).isTrue();
+        assertThat(queue.admit("modest", false).isPressed()).isFalse();
+
+        flood.gapNanos = SECOND / 3_000;
+        run(2);
+        assertThat(queue.admit("flood", false).isPressed()).isFalse();
+    }
+
+    @Test
     void aBurstAndALongPauseShedNothing() {
         App app = new App("app", false, MILLI / 10, 5_000);
         run(1);

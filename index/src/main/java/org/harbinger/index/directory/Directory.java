@@ -54,7 +54,7 @@ import org.jspecify.annotations.Nullable;
 public final class Directory implements Registry {
     private static final int MAX_MODEL_BYTES = 16 << 10;
     private static final int MAX_KIND_MODEL_BYTES = 4 << 20;
-    private static final int SLICE_ROWS_PER_SERVER = 700;
+    private static final int SLICE_ROWS_PER_SERVER = 1_700;
 
     private final Host host;
     private final Versions versions;
