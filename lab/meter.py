@@ -149,15 +149,25 @@ def short(number: float) -> str:
     return f"{number:.0f}" if number >= 100 else f"{number:.2f}"
 
 
+def print_round_trips(trips: list[list[float]], began: int, ended: int) -> None:
+    millis = sorted(1000 * again for _, again, at in trips if began <= at < ended)
+    if millis:
+        p50, p99 = millis[len(millis) // 2], millis[len(millis) * 99 // 100]
+        print(f"  The network's round trip, p50 / p99 of {len(millis)}: {p50:.1f} / {p99:.1f} ms")
+
+
 def report(options: argparse.Namespace) -> None:
     lines = (line for path in options.folder.rglob("meter.jsonl") for line in path.read_text().splitlines())
     samples = [json.loads(line) for line in lines if line.endswith("}}")]
+    lines = (line for path in options.folder.rglob("round-trips") for line in path.read_text().splitlines())
+    trips = [[float(word) for word in line.split()] for line in lines]
     spells = {(int(spell.split("-")[0]), int(spell.split("-")[1])): spell for spell in options.spell}
     for path in [] if spells else options.folder.rglob("load-0.stages.json"):
         for stage in json.loads(path.read_text()):
             spells[stage["from_millis"] // 1000, stage["to_millis"] // 1000] = f"{stage['client']} client"
     for (began, ended), title in sorted(spells.items()):
         print(f"{time.strftime('%T', time.localtime(began))}, {ended - began} s, {title}")
+        print_round_trips(trips, began, ended)
         for role in "server", "field", "load":
             machines = defaultdict(list)
             for sample in samples:
