@@ -143,9 +143,7 @@ final class DirectoryCalls {
     }
 
     CompletableFuture<?> commitEverywhere(ShareCommand command, RetryDeadline deadline) {
-        return Futures.gather(
-                metadata.topology().directoryGroups(),
-                group -> deadline.retry(() -> submit(group.getDirectoryPartition(), command)));
+        return Futures.gather(groups(), group -> deadline.retry(() -> submit(group.getDirectoryPartition(), command)));
     }
 
     /** Moves those of these intents that are still open past a forced recovery's version floor. */
@@ -163,9 +161,7 @@ final class DirectoryCalls {
     /** Raises a fence in every partition, and says whether what it names is unused in all. */
     CompletableFuture<Boolean> fence(KindFence fence, RetryDeadline deadline) {
         DirectoryCommand command = DirectoryMachine.fenceCommand(fence);
-        return Futures.gather(
-                        metadata.topology().directoryGroups(),
-                        group -> deadline.retry(() -> submit(group.getDirectoryPartition(), command)))
+        return Futures.gather(groups(), group -> deadline.retry(() -> submit(group.getDirectoryPartition(), command)))
                 .thenApply(unused -> !unused.contains(false));
     }
 
@@ -208,7 +204,7 @@ final class DirectoryCalls {
             Function<T, String> idOf,
             RetryDeadline deadline,
             BiFunction<Integer, List<T>, CompletableFuture<List<R>>> call) {
-        int partitions = metadata.topology().directoryGroups().size();
+        int partitions = groups().size();
         return Futures.scatter(
                 items,
                 item -> partitionOf(idOf.apply(item), partitions),
@@ -216,8 +212,15 @@ final class DirectoryCalls {
                 (partition, batch) -> deadline.retry(() -> call.apply(partition.intValue(), batch)));
     }
 
+    /** A server forgets its metadata when it sets its data aside, also in the middle of a request. */
+    private List<GroupEntry> groups() {
+        Topology topology = metadata.topology();
+        topology.requireJoined();
+        return topology.directoryGroups();
+    }
+
     private GroupEntry groupOf(int partition) {
-        GroupEntry group = metadata.topology().directoryGroups().get(partition);
+        GroupEntry group = groups().get(partition);
         if (!group.getCreated()) {
             throw RetryDeadline.notYet("the directory is still being set up");
         }

@@ -4,9 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import org.harbinger.api.Answer;
+import org.harbinger.api.AskedSensor;
 import org.harbinger.api.GenerationFence;
+import org.harbinger.api.Query;
+import org.harbinger.api.Range;
+import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.MetadataWaits;
 import org.harbinger.index.SeedsMissing;
@@ -96,6 +103,22 @@ class FoundersOldDiskTest {
         MetadataWaits.goOn(cluster);
 
         assertThat(cluster.node("s0").isCutOff()).isFalse();
+    }
+
+    /** It forgets its metadata under the requests that it has open. Burn seed 44640002. */
+    @Test
+    void shouldSendOpenRequestsElsewhereWhenItSetsItsFolderAside() {
+        cluster.sim.network().isolate(cluster.machine("s0"));
+        cluster.start("s0", List.of("s0", "s1", "s2"));
+        cluster.sim.runFor(Duration.ofMillis(900));
+        CompletableFuture<Answer> search =
+                cluster.startSearch("s0", Query.byId(List.of(AskedSensor.of("d0", Range.atLeast(5)))));
+        CompletableFuture<?> lookUp = cluster.node("s0").registry().get("d1");
+
+        cluster.sim.network().heal();
+
+        assertThat(cluster.refusal(lookUp).code()).isEqualTo(Refusal.Code.UNAVAILABLE);
+        assertThat(cluster.refusal(search).code()).isEqualTo(Refusal.Code.UNAVAILABLE);
     }
 
     @Test

@@ -26,7 +26,9 @@ final class StuckGroups {
         }
         List<String> present = servers.stream().map(SimServer::name).toList();
         return replicas.values().stream()
-                .filter(group -> group.entrySet().stream().noneMatch(replica -> replica.getKey().equals(replica.getValue().leader())))
+                .filter(group -> group.entrySet().stream()
+                        .noneMatch(replica ->
+                                replica.getKey().equals(replica.getValue().leader())))
                 .map(group -> describe(group, present))
                 .distinct()
                 .collect(Collectors.joining(" | "));
