@@ -29,6 +29,7 @@ final class Burst {
     private final long stoodFromNanos;
     private long shrinkFromNanos;
     private int mostJobs;
+    private int mostSteps;
     private int jobsAtLastGrowth;
     private boolean followsPause;
 
@@ -52,7 +53,8 @@ final class Burst {
     }
 
     /** {@code workNanos} is about how long the waiting steps would take. */
-    void noteSize(int jobs, double workNanos, long nowNanos) {
+    void noteSize(int jobs, int steps, double workNanos, long nowNanos) {
+        mostSteps = Math.max(mostSteps, steps);
         mostJobs = Math.max(mostJobs, jobs);
         long leftNanos = stoodFromNanos + GROWTH_NANOS - nowNanos;
         if (leftNanos > 0 && !followsPause && jobs >= FEWEST_FLOOD_JOBS && jobs > GROWTH_TIMES * jobsAtLastGrowth) {
@@ -73,11 +75,13 @@ final class Burst {
     }
 
     /** Whether the line has failed to shrink in time, or has kept its first step for longer than {@code mostWaitNanos}. */
-    boolean isOverload(int jobs, long waitNanos, long mostWaitNanos, long nowNanos) {
+    boolean isOverload(int jobs, int steps, long waitNanos, long mostWaitNanos, long nowNanos) {
         // One long pause of the process makes every step late, and is no overload.
         boolean late = Math.min(waitNanos, nowNanos - stoodFromNanos) > mostWaitNanos;
         double shareAllowed = 1 - (double) (nowNanos - shrinkFromNanos) / DECLINE_NANOS;
-        return late || jobs > shareAllowed * mostJobs;
+        // A herd's jobs may all go on to wait for sensors. They stay open, but no caller takes their places in line.
+        boolean drains = lastedNanos(nowNanos) < GROWTH_NANOS && steps <= shareAllowed * mostSteps;
+        return late || (jobs > shareAllowed * mostJobs && !drains);
     }
 
     private void putOffUntil(long nanos) {

@@ -437,11 +437,11 @@ public final class FairQueue {
             if (burst.lastedNanos(nowNanos) > PRESSED_AFTER_NANOS) {
                 notePressure(nowNanos);
             }
-            burst.noteSize(jobs, workNanos(), nowNanos);
+            burst.noteSize(jobs, steps.size(), workNanos(), nowNanos);
             if (recentStepNanos > COSTLY_TIMES * usualStepNanos && workNanos() < Burst.TIMEOUT_NANOS) {
                 burst.noteCostlySteps(steps.getFirst().sinceNanos, nowNanos);
             }
-            if (burst.isOverload(jobs, waitNanos, cold ? COLD_WAIT_NANOS : Burst.TIMEOUT_NANOS, nowNanos)) {
+            if (burst.isOverload(jobs, steps.size(), waitNanos, cold ? COLD_WAIT_NANOS : Burst.TIMEOUT_NANOS, nowNanos)) {
                 noteOverload(nowNanos);
             }
         }

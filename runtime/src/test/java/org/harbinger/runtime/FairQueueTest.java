@@ -188,6 +188,23 @@ class FairQueueTest implements Loop, Clock {
         assertThat(flood.refused).isPositive();
     }
 
+    /** As searches with {@code confidence=1} do. They come at once, beside the app's usual traffic. */
+    @ParameterizedTest
+    @ValueSource(ints = {3_000, 5_000, 10_000})
+    void aHerdWhoseJobsGoOnToWaitForSensorsIsAnswered(int size) {
+        App app = new App("app", false, MILLI / 5, 200);
+        run(2);
+        int[] dropped = {0};
+        for (int i = 0; i < size; i++) {
+            queue.catchUp();
+            nowNanos += MILLI / 100;
+            queue.admit("app", false).queue(step(() -> nowNanos += MILLI / 5, () -> dropped[0]++));
+        }
+        run(3);
+
+        assertThat(dropped[0] + app.refused).as("refused").isZero();
+    }
+
     @Test
     void aStepThatThrowsEndsOnlyItsOwnJob() {
         List<String> ended = new ArrayList<>();
