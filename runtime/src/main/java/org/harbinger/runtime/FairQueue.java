@@ -441,7 +441,8 @@ public final class FairQueue {
             if (recentStepNanos > COSTLY_TIMES * usualStepNanos && workNanos() < Burst.TIMEOUT_NANOS) {
                 burst.noteCostlySteps(steps.getFirst().sinceNanos, nowNanos);
             }
-            if (burst.isOverload(jobs, steps.size(), waitNanos, cold ? COLD_WAIT_NANOS : Burst.TIMEOUT_NANOS, nowNanos)) {
+            if (burst.isOverload(
+                    jobs, steps.size(), waitNanos, cold ? COLD_WAIT_NANOS : Burst.TIMEOUT_NANOS, nowNanos)) {
                 noteOverload(nowNanos);
             }
         }

@@ -33,11 +33,10 @@ record GatewayWriter(
 
     /** Unless {@code mostGateways} is 0, a write that adds gateways commits only if that leaves the cluster no more. */
     CompletableFuture<List<Gateway>> write(Function<Topology, GatewayWrite> plan, int mostGateways) {
-        return metadata.serve(deadline -> writer.check(
-                        deadline, seen -> plan.apply(seen).edit(seen))
-                .thenCompose(seen -> silentAmong(resumedBy(plan, seen))
+        return metadata.serve(deadline -> resumedBy(plan, deadline)
+                .thenCompose(resumed -> silentAmong(resumed)
                         .thenAccept(GatewayWriter::requireNone)
-                        .thenCompose(_ -> save(plan, seen, mostGateways, deadline))));
+                        .thenCompose(_ -> save(plan, resumed, mostGateways, deadline))));
     }
 
     /** As in {@link Admin#restoreGateways}. */
@@ -51,17 +50,15 @@ record GatewayWriter(
                             Set<String> ids = Set.copyOf(silent);
                             Function<Topology, GatewayWrite> plan =
                                     now -> GatewayWrite.ofBackup(saved, mayRun, ids, now);
-                            return save(plan, seen, 0, deadline).thenApply(_ -> silent);
+                            List<Gateway> resumed =
+                                    SharedGateways.resumedAmong(plan.apply(seen).gateways(), seen);
+                            return save(plan, resumed, 0, deadline).thenApply(_ -> silent);
                         })));
     }
 
-    private static List<Gateway> resumedBy(Function<Topology, GatewayWrite> plan, Topology seen) {
-        return SharedGateways.resumedAmong(plan.apply(seen).gateways(), seen);
-    }
-
-    /** One that was deleted has no sensors, and each that left it has lost its ledger already. */
-    private static boolean mayHaveSensors(List<Gateway> gateways, Topology seen) {
-        return gateways.stream().anyMatch(one -> seen.gateway(one.id()) != null);
+    private CompletableFuture<List<Gateway>> resumedBy(Function<Topology, GatewayWrite> plan, RetryDeadline deadline) {
+        return writer.check(deadline, seen -> plan.apply(seen).edit(seen))
+                .thenApply(seen -> SharedGateways.resumedAmong(plan.apply(seen).gateways(), seen));
     }
 
     private CompletableFuture<List<String>> silentAmong(List<Gateway> gateways) {
@@ -81,18 +78,15 @@ record GatewayWriter(
         }
     }
 
-    /** It may resume only the shared gateways that it would in {@code checked}, which have answered. */
+    /** {@code answered} are the only shared gateways that it may resume. */
     private CompletableFuture<List<Gateway>> save(
-            Function<Topology, GatewayWrite> plan, Topology checked, int mostGateways, RetryDeadline deadline) {
-        List<Gateway> answered = resumedBy(plan, checked);
-        boolean distrusts = mayHaveSensors(answered, checked);
+            Function<Topology, GatewayWrite> plan, List<Gateway> answered, int mostGateways, RetryDeadline deadline) {
         AtomicReference<List<Gateway>> saved = new AtomicReference<>(List.of());
         AtomicBoolean anyExisted = new AtomicBoolean();
-        return (distrusts ? restores.distrustAgain(deadline) : Futures.done())
+        return (answered.isEmpty() ? Futures.done() : restores.distrustAgain(deadline))
                 .thenCompose(_ -> writer.edit(deadline, seen -> {
                     GatewayWrite write = plan.apply(seen);
-                    List<Gateway> resumed = SharedGateways.resumedAmong(write.gateways(), seen);
-                    if (!Set.copyOf(answered).containsAll(resumed) || (!distrusts && mayHaveSensors(resumed, seen))) {
+                    if (!Set.copyOf(answered).containsAll(SharedGateways.resumedAmong(write.gateways(), seen))) {
                         throw new Refusal(
                                 Refusal.Code.UNAVAILABLE,
                                 "a gateway was changed while it was being resumed; try again");

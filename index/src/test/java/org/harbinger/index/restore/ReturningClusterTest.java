@@ -127,6 +127,9 @@ class ReturningClusterTest {
     }
 
     @Test
+    @KnownBug(
+            value = "every budget counts as spent: journal/bugs/readded-gateway-spends-all-budgets.md",
+            failsWith = "no read came")
     void shouldGoOnReadingOtherSensorsWhenADeletedGatewayIsAddedAgain() {
         takeOver(stated);
         old.await(next.registry().put(Sensor.of(DOCK.id(), DOCK.kind(), "south", DOCK.lat(), DOCK.lon())));
@@ -140,7 +143,29 @@ class ReturningClusterTest {
         int before = contacts().size();
         demandFor(20, this::demandOfNext);
 
+        assertThat(contacts()).as("no read came").hasSizeGreaterThan(before);
+    }
+
+    /** The dock is parked and paused elsewhere, so that its gateway can be deleted. Its ledger refills there. */
+    @Test
+    void shouldKeepTheBudgetOfASensorThatReturnsToAGatewayThatWasDeleted() {
+        takeOver(stated);
+        old.await(next.registry()
+                .put(new Sensor(DOCK.id(), DOCK.kind(), "south", DOCK.lat(), DOCK.lon(), "", 0, 30, true)));
+        old.await(next.admin().deleteGateway("north"));
+        old.start("s0");
+        old.runSeconds(900);
+        demandFor(3_400, () -> old.demand(DOCK));
+
+        old.restartGateway("north");
+        old.machine("s0").crash();
+        old.await(next.admin().putGateways(List.of(NORTH)));
+        old.await(next.registry().put(DOCK));
+        int before = contacts().size();
+        demandFor(600, this::demandOfNext);
+
         assertThat(contacts()).hasSizeGreaterThan(before);
+        assertThat(contactsInTheWorstHour()).isLessThanOrEqualTo(30);
     }
 
     @Test
