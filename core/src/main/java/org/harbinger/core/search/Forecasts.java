@@ -37,7 +37,7 @@ record Forecasts(SensorTable table, ShardSearch.Odds odds) {
     }
 
     /** The same for one range. */
-    void make(Range range, Scope scope, int from, int to) {
+    private void make(Range range, Scope scope, int from, int to) {
         if (from == to) {
             return;
         }

@@ -10,7 +10,6 @@ package org.harbinger.core.table;
  * @param unannounced how many of those only a heartbeat or a read has shown
  */
 public record LostMessages(int heartbeats, int missed, int changes, int unannounced) {
-    public static final LostMessages NONE = new LostMessages(0, 0, 0, 0);
 
     private static final int MOST = 128;
 

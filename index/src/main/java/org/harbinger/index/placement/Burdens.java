@@ -72,11 +72,6 @@ final class Burdens {
         return tally(server).burden;
     }
 
-    /** The server's burden if it held {@code weight} more. */
-    double with(String server, double weight) {
-        Tally tally = tally(server);
-        return tally.burden + weight / tally.speed;
-    }
 
     /** The part of a server's burden that comes from the groups that it should lead. */
     double leading(String server) {
@@ -103,9 +98,6 @@ final class Burdens {
         return sorted().stream().map(tally -> tally.server);
     }
 
-    Stream<String> heaviestFirst() {
-        return sorted().reversed().stream().map(tally -> tally.server);
-    }
 
     private NavigableSet<Tally> sorted() {
         if (sorted == null) {

@@ -168,10 +168,6 @@ public final class ShardState {
         return gateways.getOrDefault(id, GatewayNews.getDefaultInstance());
     }
 
-    /** The cells whose sensors may change here end at this one. */
-    public long writableToCell() {
-        return writableToCell;
-    }
 
     /** The cells whose sensors are in the table end at this one. */
     long heldToCell() {

@@ -28,13 +28,6 @@ public final class NearbyMoves {
         return !districts.of(slot).hypotheses.best().isCalm();
     }
 
-    /** Whether no move bears on the forecast of a sensor that was last read at that time. */
-    public boolean isCalm(int slot, long lastMillis) {
-        District district = districts.of(slot);
-        return !district.outlook.concerns(lastMillis)
-                && district.hedge.nearness() == 0
-                && district.observed.since(lastMillis, scale) == 0;
-    }
 
     /** From 0 in calm to 1 in a district that has just moved together, or within a few districts of one. */
     public float exposure(int slot) {

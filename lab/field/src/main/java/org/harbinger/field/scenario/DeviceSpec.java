@@ -4,7 +4,6 @@ import java.util.Map;
 
 /** The sensors that send every change, those that sleep, and those with a daily limit. Each is drawn apart, so they may overlap. */
 public record DeviceSpec(Changes changes, Sleepers sleepers, DailyLimits dailyLimits) {
-    public static final DeviceSpec NONE = new DeviceSpec(Changes.NONE, Sleepers.NONE, DailyLimits.NONE);
 
     /**
      * Sensors that send each change, and their value when they have sent nothing for a heartbeat.
