@@ -265,7 +265,7 @@ public final class MetadataAdmin implements Admin {
 
     @Override
     public CompletableFuture<ClusterStatus> status() {
-        return Diagnosis.of(metadata.topology(), surveys).thenApplyAsync(Diagnosis::status, host.background());
+        return Diagnosis.of(metadata.topology(), surveys).thenApplyAsync(StatusCheck::of, host.background());
     }
 
     @Override

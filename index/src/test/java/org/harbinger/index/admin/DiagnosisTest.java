@@ -30,7 +30,7 @@ class DiagnosisTest {
         assertThat(found.isMetadataInDoubt())
                 .as("what keeps a plain recovery from forcing it")
                 .isTrue();
-        assertThat(found.status().problems().getFirst().action()).isEqualTo(MetadataWitnesses.WAY_ON);
+        assertThat(StatusCheck.of(found).problems().getFirst().action()).isEqualTo(MetadataWitnesses.WAY_ON);
     }
 
     @Test
@@ -39,7 +39,8 @@ class DiagnosisTest {
             Diagnosis found = withOthersReporting(others);
 
             assertThat(found.isMetadataInDoubt()).isFalse();
-            assertThat(found.status().problems().getFirst().action()).startsWith("Put the lost data folders back");
+            assertThat(StatusCheck.of(found).problems().getFirst().action())
+                    .startsWith("Put the lost data folders back");
         }
     }
 
