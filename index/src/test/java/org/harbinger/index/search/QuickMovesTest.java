@@ -29,6 +29,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A part reads its shard's table and then its movers. A sensor may move again in between, as while a large part waits its turn. */
@@ -110,15 +111,9 @@ class QuickMovesTest {
     void aSensorThatMovesIntoTheRangeOfADonorWhichHasAnsweredIsMissed(boolean splitsAgain) {
         List<ShardRange> shards = cluster.node().topology().shardsOf(KIND);
         ShardRange donor = shards.get(1);
-        Sensor inDonor = sensors.stream()
-                .filter(sensor -> cellOf(sensor) < donor.toCell())
-                .max(Comparator.comparingLong(QuickMovesTest::cellOf))
-                .orElseThrow();
+        Sensor inDonor = lastIn(donor);
         ShardPart early = part(inDonor, () -> {});
-        cluster.await(cluster.admin().changeSettings(settings -> settings.withShardSensors(1_000)));
-        cluster.await(cluster.admin().beginMerge(donor.group()));
-        cluster.runSeconds(3);
-        assertThat(contentsAt(inFirst).toCell()).isEqualTo(donor.toCell());
+        merge(donor);
         moveTo(inDonor.lat(), inDonor.lon());
         if (splitsAgain) {
             cluster.runSeconds(2);
@@ -127,11 +122,59 @@ class QuickMovesTest {
             cluster.runSeconds(1);
             assertThat(contentsAt(inFirst).toCell()).isLessThan(donor.toCell());
         }
-        ShardPart late = part(TOWN, inFirst, donor.fromCell(), () -> {});
+        ShardPart late = half(donor, false);
 
         assertThat(List.of(late, early)).noneMatch(QuickMovesTest::listsIt);
         assertThat(new Parts(List.of(late, early)).movesInDoubt(TOWN, roundNanos()))
                 .isNotEmpty();
+    }
+
+    /** Metadata from before a merge has the merged shard asked twice, once for each half. Either half may be read first. */
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void aSensorThatMovesBetweenTwoPartsOfOneShardIsNamedAsBetweenTwoShards(boolean upwards, boolean sourceFirst) {
+        ShardRange donor = cluster.node().topology().shardsOf(KIND).get(1);
+        Sensor inDonor = lastIn(donor);
+        merge(donor);
+        Sensor from = upwards ? inFirst : inDonor;
+        Sensor to = upwards ? inDonor : inFirst;
+        moveTo(from.lat(), from.lon());
+        cluster.runSeconds(15);
+        startedNanos = cluster.sim.nowNanos();
+
+        ShardPart early = half(donor, sourceFirst != upwards);
+        moveTo(to.lat(), to.lon());
+        ShardPart late = half(donor, sourceFirst == upwards);
+
+        Parts parts = new Parts(sourceFirst == upwards ? List.of(early, late) : List.of(late, early));
+        assertThat(contentsAt(inDonor)).isSameAs(contentsAt(inFirst));
+        assertThat(List.of(early, late)).allMatch(part -> listsIt(part) == sourceFirst);
+        if (sourceFirst) {
+            assertThat(parts.movers(roundNanos())).contains(ID);
+        } else {
+            assertThat(parts.movesInDoubt(TOWN, roundNanos())).isNotEmpty();
+        }
+    }
+
+    private Sensor lastIn(ShardRange shard) {
+        return sensors.stream()
+                .filter(sensor -> cellOf(sensor) < shard.toCell())
+                .max(Comparator.comparingLong(QuickMovesTest::cellOf))
+                .orElseThrow();
+    }
+
+    private void merge(ShardRange donor) {
+        cluster.await(cluster.admin().changeSettings(settings -> settings.withShardSensors(1_000)));
+        cluster.await(cluster.admin().beginMerge(donor.group()));
+        cluster.runSeconds(3);
+        assertThat(contentsAt(inFirst).toCell()).isEqualTo(donor.toCell());
+    }
+
+    /** The merged shard's part for the donor's cells, or for those that it had before. */
+    private ShardPart half(ShardRange donor, boolean upper) {
+        return upper
+                ? part(TOWN, inFirst, donor.fromCell(), donor.toCell(), () -> {})
+                : part(TOWN, inFirst, 0, donor.fromCell(), () -> {});
     }
 
     /** From the first sensor out of town, and then right across it at a latitude. */
@@ -163,10 +206,10 @@ class QuickMovesTest {
     }
 
     private ShardPart part(Area area, Sensor held, Runnable meanwhile) {
-        return part(area, held, contentsAt(held).toCell(), meanwhile);
+        return part(area, held, contentsAt(held).fromCell(), contentsAt(held).toCell(), meanwhile);
     }
 
-    private ShardPart part(Area area, Sensor held, long toCell, Runnable meanwhile) {
+    private ShardPart part(Area area, Sensor held, long fromCell, long toCell, Runnable meanwhile) {
         Clock real = cluster.clock("s0");
         Clock stalling = new Clock() {
             @Override
@@ -184,7 +227,7 @@ class QuickMovesTest {
         PartRequest request = new PartRequest(
                 TestCluster.everything().withArea(area),
                 0,
-                contents.fromCell(),
+                fromCell,
                 toCell,
                 1_000,
                 PartRequest.NOW,
