@@ -15,7 +15,7 @@ import org.harbinger.api.Refusal;
 import org.harbinger.client.HarbingerClient;
 import org.harbinger.client.Operator;
 import org.harbinger.client.Pusher;
-import org.harbinger.server.StandInToken;
+import org.harbinger.server.access.StandInToken;
 import org.harbinger.transfer.Pages;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;

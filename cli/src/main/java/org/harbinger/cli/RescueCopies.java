@@ -21,8 +21,8 @@ import org.harbinger.runtime.HostPort;
 import org.harbinger.runtime.RealHost;
 import org.harbinger.runtime.Role;
 import org.harbinger.server.ApiServer;
-import org.harbinger.server.Origins;
-import org.harbinger.server.StandInToken;
+import org.harbinger.server.access.Origins;
+import org.harbinger.server.access.StandInToken;
 import org.harbinger.transfer.Pages;
 
 /**

@@ -16,7 +16,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.harbinger.ports.Ports;
 import org.harbinger.server.ClusterFolder;
-import org.harbinger.server.Secrets;
+import org.harbinger.server.access.Secrets;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;

@@ -22,9 +22,9 @@ import org.harbinger.runtime.Role;
 import org.harbinger.server.ApiServer;
 import org.harbinger.server.ClusterFolder;
 import org.harbinger.server.Https;
-import org.harbinger.server.Origins;
-import org.harbinger.server.Secrets;
-import org.harbinger.server.StandInToken;
+import org.harbinger.server.access.Origins;
+import org.harbinger.server.access.Secrets;
+import org.harbinger.server.access.StandInToken;
 
 /** A cluster of one in this process, whose credentials are in {@code folder}, and whose data is in {@code folder/data}. */
 final class OneServer implements AutoCloseable {

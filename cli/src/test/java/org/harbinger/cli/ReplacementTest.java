@@ -17,7 +17,7 @@ import org.harbinger.api.Gateway;
 import org.harbinger.api.GenerationFence;
 import org.harbinger.ports.Ports;
 import org.harbinger.server.ClusterFolder;
-import org.harbinger.server.Secrets;
+import org.harbinger.server.access.Secrets;
 import org.harbinger.wire.RestoreBasis;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;

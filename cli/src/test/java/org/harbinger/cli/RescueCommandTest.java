@@ -21,7 +21,7 @@ import org.harbinger.api.Sensor;
 import org.harbinger.index.metadata.RescueNote;
 import org.harbinger.runtime.Credentials;
 import org.harbinger.runtime.Role;
-import org.harbinger.server.Secrets;
+import org.harbinger.server.access.Secrets;
 import org.harbinger.wire.SensorState;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;

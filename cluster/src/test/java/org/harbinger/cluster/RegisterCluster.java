@@ -19,6 +19,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.harbinger.cluster.ClusterException.Reason;
+import org.harbinger.cluster.node.Cluster;
 import org.harbinger.runtime.Host;
 import org.harbinger.runtime.Role;
 import org.harbinger.sim.Machine;

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.harbinger.cluster.ClusterException.Reason;
+import org.harbinger.cluster.node.Cluster;
 import org.harbinger.runtime.AppendFile;
 import org.harbinger.runtime.Disk;
 import org.harbinger.runtime.Host;

@@ -16,6 +16,8 @@ import org.harbinger.index.search.ShapeIntake;
 import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.HostPort;
 import org.harbinger.runtime.RealHost;
+import org.harbinger.server.access.Origins;
+import org.harbinger.server.access.StandInToken;
 import org.harbinger.server.http.HttpFront;
 import org.harbinger.server.http.Route;
 import org.harbinger.server.ogc.OgcRoutes;

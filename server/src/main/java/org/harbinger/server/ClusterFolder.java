@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.harbinger.runtime.Credentials;
 import org.harbinger.runtime.PrivateFiles;
+import org.harbinger.server.access.Secrets;
 
 /** The folder that {@code harbinger init} fills: a cluster's certificates, and the operator's first token. */
 public final class ClusterFolder {

@@ -2,6 +2,7 @@ package org.harbinger.transfer;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 
 /** What a column or property can mean, and the names that it goes by. */
 public enum Column {
@@ -71,5 +72,10 @@ public enum Column {
             case TIME -> DATE;
             default -> this;
         };
+    }
+
+    /** Whether these hold the fields that every export has, and hardly any other file. */
+    static boolean isExported(Set<Column> fields) {
+        return fields.containsAll(List.of(Column.KIND, Column.GATEWAY, Column.READS_PER_HOUR, Column.PAUSED));
     }
 }

@@ -328,7 +328,7 @@ final class CsvRows {
         wanted.requireAll(layout, where);
         underHeader = true;
         lineOfWords = 0;
-        exported = Drafts.isExported(layout.positions().keySet())
+        exported = Column.isExported(layout.positions().keySet())
                 && layout.positions().getOrDefault(Column.ID, List.of()).contains(0);
     }
 

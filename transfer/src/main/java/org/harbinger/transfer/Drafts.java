@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import org.harbinger.api.Reach;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
@@ -99,7 +98,7 @@ final class Drafts {
         Refusal.require(
                 !Numbers.isBlank(id)
                         || allowed.contains(id)
-                        || isExported(row.cells().keySet()),
+                        || Column.isExported(row.cells().keySet()),
                 "id",
                 "is a word for a missing value; if it is a true id, give --allow-id '" + id + "'");
     }
@@ -140,11 +139,6 @@ final class Drafts {
                 had.length() <= cell.length() || !had.replace(',', '.').startsWith(cell.replace(',', '.')),
                 "row",
                 "may be cut short, since the file ends in the start of what the sensor has; if it is whole, give --allow-replace");
-    }
-
-    /** Whether these hold the fields that every export has, and hardly any other file. */
-    static boolean isExported(Set<Column> fields) {
-        return fields.containsAll(List.of(Column.KIND, Column.GATEWAY, Column.READS_PER_HOUR, Column.PAUSED));
     }
 
     static SensorDraft mirrored(SensorDraft draft) {

@@ -39,7 +39,7 @@ final class MarkedIds {
 
     void note(Row row, SensorDraft draft) {
         String id = draft.id().substring(prefix.length());
-        boolean exported = Drafts.isExported(row.cells().keySet());
+        boolean exported = Column.isExported(row.cells().keySet());
         Matcher marked = MARKED.matcher(id);
         boolean commented = exported && marked.matches();
         String cell = commented ? marked.group(1) : INVISIBLE_EDGE.matcher(id).replaceAll("");

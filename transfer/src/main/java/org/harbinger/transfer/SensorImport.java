@@ -279,7 +279,7 @@ public final class SensorImport {
         }
         Refusal.require(
                 options.swapped() != Swapped.REFUSE
-                        || Drafts.isExported(row.cells().keySet()),
+                        || Column.isExported(row.cells().keySet()),
                 "row",
                 "is far from the others, but among them with lat and lon exchanged; give --fix-swapped, or --allow-swapped if it is right");
         if (swapped++ < SWAPPED_SHOWN) {

@@ -23,9 +23,9 @@ import org.harbinger.runtime.Loop;
 import org.harbinger.runtime.RealHost;
 import org.harbinger.runtime.Role;
 import org.harbinger.server.ApiServer;
-import org.harbinger.server.Origins;
-import org.harbinger.server.Secrets;
-import org.harbinger.server.StandInToken;
+import org.harbinger.server.access.Origins;
+import org.harbinger.server.access.Secrets;
+import org.harbinger.server.access.StandInToken;
 
 /**
  * A whole cluster within this process, on loopback ports. It shares nothing with the real server but the JVM: it has its own

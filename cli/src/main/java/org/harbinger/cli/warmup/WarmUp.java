@@ -12,7 +12,7 @@ import org.harbinger.api.Gateway;
 import org.harbinger.index.IndexNode;
 import org.harbinger.index.metadata.ApiKey;
 import org.harbinger.runtime.RealHost;
-import org.harbinger.server.Secrets;
+import org.harbinger.server.access.Secrets;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

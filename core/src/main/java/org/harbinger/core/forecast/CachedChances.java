@@ -110,7 +110,7 @@ final class CachedChances {
     private float withoutForecast(int slot, Edges edges) {
         return sensors.evidenceMillis(slot) == Track.NEVER
                 ? Float.NaN
-                : Chances.doubted(edges.low() <= kind.min() && edges.high() > kind.max() ? 1 : 0);
+                : Doubt.doubted(edges.low() <= kind.min() && edges.high() > kind.max() ? 1 : 0);
     }
 
     private static int nextUnknown(float[] chances, int from, int to) {

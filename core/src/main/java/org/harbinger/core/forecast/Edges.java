@@ -26,7 +26,7 @@ record Edges(double low, double high, boolean hasLow, boolean hasHigh) {
 
     /** The chance that an answer states for the range, given the chance of being at least at each edge that is inside. */
     float chance(Double2FloatFunction atLeast) {
-        return Chances.doubted((hasLow ? atLeast.get(low) : 1) - (hasHigh ? atLeast.get(high) : 0));
+        return Doubt.doubted((hasLow ? atLeast.get(low) : 1) - (hasHigh ? atLeast.get(high) : 0));
     }
 
     /** The lower of the edges that are inside. There must be one. */

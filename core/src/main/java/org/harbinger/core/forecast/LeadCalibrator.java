@@ -132,7 +132,7 @@ final class LeadCalibrator {
         if (!(chance > 0 && chance < 1)) {
             return;
         }
-        float logOdds = logOddsOf(Chances.doubted(chance));
+        float logOdds = logOddsOf(Doubt.doubted(chance));
         float[] shares = new float[TERMS];
         for (int term = 0; term < TERMS; term++) {
             shares[term] = share(term, logOdds, leadMillis);

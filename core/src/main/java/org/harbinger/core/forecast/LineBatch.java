@@ -44,7 +44,7 @@ final class LineBatch {
         float base = asked.hasLow() ? 0 : 1;
         float sign = asked.hasLow() ? 1 : -1;
         for (int n = 0; n < count; n++) {
-            all[n] = Math.min(Math.max(base + sign * all[n], Forecaster.LEAST_DOUBT), 1 - Forecaster.LEAST_DOUBT);
+            all[n] = Math.min(Math.max(base + sign * all[n], Doubt.LEAST), 1 - Doubt.LEAST);
         }
         System.arraycopy(all, 0, out, from, count);
     }

@@ -9,7 +9,7 @@ final class LogOdds {
     static final int EVEN = 2040;
 
     static final int CERTAIN = 2 * EVEN;
-    /** The ends lie at log odds of ten, which is beyond {@link Forecaster#LEAST_DOUBT}. */
+    /** The ends lie at log odds of ten, which is beyond {@link Doubt#LEAST}. */
     static final float LEVELS_PER_UNIT = EVEN / 10f;
 
     private static final float[] CHANCES = new float[1 << BITS];

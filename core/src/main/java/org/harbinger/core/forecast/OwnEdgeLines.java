@@ -62,7 +62,7 @@ final class OwnEdgeLines {
         }
         float along =
                 (float) (elapsed + horizon.offsetSeconds(time)) / (Timing.straightOf(header) + horizon.widthSeconds());
-        return Chances.doubted((asked.hasLow() ? ChanceLine.chance(first, along) : 1)
+        return Doubt.doubted((asked.hasLow() ? ChanceLine.chance(first, along) : 1)
                 - (asked.hasHigh() ? ChanceLine.chance(last, along) : 0));
     }
 

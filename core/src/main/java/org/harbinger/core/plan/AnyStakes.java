@@ -3,8 +3,8 @@ package org.harbinger.core.plan;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.harbinger.api.Query;
+import org.harbinger.core.search.QueryRules;
 import org.harbinger.core.search.Scope;
-import org.harbinger.core.search.ShardSearch;
 import org.harbinger.core.search.SurestMatches;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +24,7 @@ final class AnyStakes {
         int[] chosen = SurestMatches.choose(
                 query,
                 IntStream.range(0, scope.size())
-                        .filter(i -> ShardSearch.isLikely(query, chances[i]))
+                        .filter(i -> QueryRules.isLikely(query, chances[i]))
                         .toArray(),
                 i -> scope.distancesMeters()[i],
                 i -> chances[i] - (booked.test(scope.slots()[i]) ? 0 : 1));

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The stage of a search that gives each sensor of a scope its chance of a match, at the time that the scope asks about. Any thread.
  */
-record Forecasts(SensorTable table, ShardSearch.Odds odds) {
+record Forecasts(SensorTable table, Odds odds) {
     private static final int OWN_RANGES_AT_ONCE = 256;
 
     /** About what a reading of this moment earns once it is applied. */
@@ -27,7 +27,7 @@ record Forecasts(SensorTable table, ShardSearch.Odds odds) {
         for (int start = from; start < to; start += ranges.length) {
             int end = Math.min(to, start + ranges.length);
             for (int i = start; i < end; i++) {
-                ranges[i - start] = ShardSearch.rangeOf(query, table, scope.slots[i]);
+                ranges[i - start] = QueryRules.rangeOf(query, table, scope.slots[i]);
             }
             odds.ownProbabilities(scope.slots, start, end, ranges, scope.time, scope.probabilities);
             for (int i = start; scope.doubted != null && i < end; i++) {

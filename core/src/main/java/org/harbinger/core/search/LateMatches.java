@@ -34,7 +34,7 @@ public final class LateMatches {
         if (query.mode() == Mode.ANY) {
             return SurestMatches.contenders(query);
         }
-        return ShardSearch.takesOnlyReadings(query) ? 2 * query.limit() + SPARE_CONTENDERS : query.limit();
+        return QueryRules.takesOnlyReadings(query) ? 2 * query.limit() + SPARE_CONTENDERS : query.limit();
     }
 
     /** Picks the answer from the {@link #contenders}, and keeps their order. The best stand-ins replace the worst late matches. */

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>{@link #follow} and {@link #deafGateways} belong to the table's writer, and the rest is for any thread.
  */
-public final class SilenceOdds implements ShardSearch.Odds {
+public final class SilenceOdds implements Odds {
     /** What {@link #renewalMillis} gives for a sensor whose silence does not count. */
     public static final long NEVER = Long.MIN_VALUE;
 
@@ -49,7 +49,7 @@ public final class SilenceOdds implements ShardSearch.Odds {
     private static final float LEAST_DOUBT = 1e-4f;
 
     /** What it needs of the forecasts besides their chances. */
-    public interface Models extends ShardSearch.Odds {
+    public interface Models extends Odds {
         /** The newest value in a sensor's model. */
         double lastValue(int slot);
 

@@ -24,7 +24,7 @@ public record TopOrder(Query query, Rows rows) {
 
     /** Whether a row is verified or likely. Any other is a long shot. */
     public boolean isMatch(int row) {
-        return rows.label(row) == Label.VERIFIED_MATCH || ShardSearch.isLikely(query, rows.probability(row));
+        return rows.label(row) == Label.VERIFIED_MATCH || QueryRules.isLikely(query, rows.probability(row));
     }
 
     /** A sensor with no evidence comes after any that has some. */

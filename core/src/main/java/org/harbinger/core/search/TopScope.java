@@ -54,7 +54,7 @@ final class TopScope {
     private int nearest(Query query, int limit, @Nullable LeaderTimestamp timestamp, Scope scope) {
         Area area = query.area();
         // Replies may come too late, and then the next matches must stand in.
-        int wanted = (ShardSearch.takesOnlyReadings(query) ? 2 : 1) * limit + SPARE_MATCHES;
+        int wanted = (QueryRules.takesOnlyReadings(query) ? 2 : 1) * limit + SPARE_MATCHES;
         double reachMeters = Math.min(area.reachMeters(), reachMetersPerRootMatch * Math.sqrt(wanted));
         double searchedMeters = -1;
         double expected = 0;
@@ -108,11 +108,11 @@ final class TopScope {
     /** Whether {@code top} will take a sensor as a match. A fresh reading outside the range outweighs any forecast. */
     private boolean surelyHoldsAPlace(Query query, int slot, float probability, @Nullable LeaderTimestamp timestamp) {
         return probability > 0.5f
-                && ShardSearch.isLikely(query, probability)
+                && QueryRules.isLikely(query, probability)
                 && (timestamp == null
                         || query.later() != null
                         || !timestamp.covers(table.sentTickMillis(slot))
-                        || ShardSearch.matches(query, table, slot, table.value(slot)));
+                        || QueryRules.matches(query, table, slot, table.value(slot)));
     }
 
     /** Puts in order, from an index on, the {@code count} entries that come first, and gives the index after them. */

@@ -33,7 +33,7 @@ final class UsualSensors {
     private final long leastNotRejectedBits;
 
     UsualSensors(long limitMillis, Query query, Scope scope, @Nullable LeaderTimestamp timestamp) {
-        boolean none = timestamp == null || ShardSearch.takesOnlyReadings(query) || scope.timeInDoubt;
+        boolean none = timestamp == null || QueryRules.takesOnlyReadings(query) || scope.timeInDoubt;
         this.limitMillis = none ? -1 : limitMillis;
         nowMillis = scope.time.nowMillis();
         skewedTick = timestamp == null ? 0 : timestamp.tickMillis() - EvidenceAge.SKEW_MILLIS;

@@ -50,7 +50,7 @@ class AnyThresholdTest {
                 float lookedUp = lookUp(town, slot, range, atMillis);
                 float inFull = town.forecaster.probability(slot, range, atMillis);
                 if (family == Family.CONTINUOUS) {
-                    inFull = Chances.doubted(new LeadCalibrator().correct(inFull, atMillis - town.now));
+                    inFull = Doubt.doubted(new LeadCalibrator().correct(inFull, atMillis - town.now));
                 }
                 worst = Math.max(worst, Math.abs(lookedUp - inFull));
                 if (Math.min(inFull, 1 - inFull) < 0.01) {

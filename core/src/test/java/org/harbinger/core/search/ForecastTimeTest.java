@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** A dock was read two seconds ago, inside the range. Its chance falls by a thousandth each minute. */
 @Tag("fast")
-class ForecastTimeTest implements ShardSearch.Odds {
+class ForecastTimeTest implements Odds {
     private static final long READ_MILLIS = 1_800_000_000_000L;
     private static final long NOW_MILLIS = READ_MILLIS + 2_000;
     private static final LeaderTimestamp TIMESTAMP = new LeaderTimestamp(2_100, 1, 0);

@@ -69,7 +69,7 @@ class LateMatchesTest {
             table.setMisses(slot, late.contains(n) ? 1 : 0);
         }
         table.publish();
-        ShardSearch search = new ShardSearch(table, new ShardSearch.Odds() {
+        ShardSearch search = new ShardSearch(table, new Odds() {
             @Override
             public void probabilities(int[] slots, int from, int to, Range range, ForecastTime time, float[] out) {
                 Arrays.fill(out, from, to, probability);

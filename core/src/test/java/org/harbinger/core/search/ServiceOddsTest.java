@@ -17,7 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A dock was read at 12, and its forecast is sure of 25. */
-class ServiceOddsTest implements ShardSearch.Odds {
+class ServiceOddsTest implements Odds {
     private static final long READ_MILLIS = 1_800_000_000_000L;
 
     private final SensorTable table = new SensorTable(0);

@@ -37,7 +37,7 @@ class ShardSearchTest {
     private final List<Float> odds = new ArrayList<>();
     private final Map<Integer, Long> readMillis = new HashMap<>();
     private final Set<Integer> stuck = new HashSet<>();
-    private final ShardSearch search = new ShardSearch(table, new ShardSearch.Odds() {
+    private final ShardSearch search = new ShardSearch(table, new Odds() {
         @Override
         public void probabilities(int[] slots, int from, int to, Range range, ForecastTime time, float[] out) {
             for (int i = from; i < to; i++) {

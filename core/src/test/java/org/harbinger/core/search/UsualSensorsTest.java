@@ -92,7 +92,7 @@ class UsualSensorsTest {
         assertThat(torn).isZero();
     }
 
-    private record SureOdds(SensorTable table) implements ShardSearch.Odds {
+    private record SureOdds(SensorTable table) implements Odds {
         @Override
         public void probabilities(int[] slots, int from, int to, Range range, ForecastTime time, float[] out) {
             out[0] = 0.99f;

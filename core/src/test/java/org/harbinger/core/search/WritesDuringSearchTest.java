@@ -62,7 +62,7 @@ class WritesDuringSearchTest {
         add(1);
         store(0, NOW_MILLIS - 900);
         table.setMisses(0, EvidenceAge.SILENT_MISSES); // Only an unusual sensor's evidence is asked for.
-        ShardSearch.Odds interrupted = new ShardSearch.Odds() {
+        Odds interrupted = new Odds() {
             @Override
             public void probabilities(int[] slots, int from, int to, Range range, ForecastTime time, float[] out) {
                 odds.probabilities(slots, from, to, range, time, out);

@@ -28,7 +28,7 @@ class WritesDuringTopTest {
     private final Scope scope = new Scope();
 
     /** Each sensor is very likely to stay as it was last read, and the nearer ones more so. */
-    private final ShardSearch search = new ShardSearch(table, new ShardSearch.Odds() {
+    private final ShardSearch search = new ShardSearch(table, new Odds() {
         @Override
         public void probabilities(int[] slots, int from, int to, Range range, ForecastTime time, float[] out) {
             for (int i = from; i < to; i++) {

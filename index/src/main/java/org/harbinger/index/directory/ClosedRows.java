@@ -22,7 +22,7 @@ record ClosedRows(ClosedParts parts) {
     boolean includes(Row row) {
         Topology metadata = parts.metadata();
         return metadata.isRecovering()
-                && (parts.includesPartition(DirectoryCalls.partitionOf(
+                && (parts.includesPartition(Partitions.partitionOf(
                                 row.getId(), metadata.directoryGroups().size()))
                         || (row.hasHome() && includes(row.getHome()))
                         || (row.getIntent().hasTarget()

@@ -1,7 +1,6 @@
 package org.harbinger.index.directory;
 
 import com.google.protobuf.Parser;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +30,6 @@ import org.harbinger.index.metadata.Recoveries;
 import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.metadata.wire.GroupEntry;
 import org.harbinger.index.metadata.wire.WriteStamp;
-import org.harbinger.runtime.Checksum;
 
 /** Reads and changes directory rows in batches, whichever partitions they are in. Results arrive in the background. */
 final class DirectoryCalls {
@@ -207,7 +205,7 @@ final class DirectoryCalls {
         int partitions = groups().size();
         return Futures.scatter(
                 items,
-                item -> partitionOf(idOf.apply(item), partitions),
+                item -> Partitions.partitionOf(idOf.apply(item), partitions),
                 BATCH_ROWS,
                 (partition, batch) -> deadline.retry(() -> call.apply(partition.intValue(), batch)));
     }
@@ -225,10 +223,5 @@ final class DirectoryCalls {
             throw RetryDeadline.notYet("the directory is still being set up");
         }
         return group;
-    }
-
-    /** Stored rows depend on this hash. */
-    static long partitionOf(String id, int partitions) {
-        return Math.floorMod(Checksum.crc32c(id.getBytes(StandardCharsets.UTF_8)), partitions);
     }
 }

@@ -33,7 +33,7 @@ final class DryShares {
                 .map(Share::getDevice)
                 .filter(device -> !copied.contains(device))
                 .distinct()
-                .map(device -> ShareClaims.share(device, NOBODY, Sensor.MAX_READS_PER_HOUR + 1, 0))
+                .map(device -> ShareTable.share(device, NOBODY, Sensor.MAX_READS_PER_HOUR + 1, 0))
                 .toList();
         return directory.commitShares(Step.STEP_CHECK, questions, deadline).thenApply(answers -> {
             if (answers.stream().anyMatch(ShareVerdict::getNeedsRecount)) {

@@ -56,7 +56,7 @@ public enum HeapRoom {
         }
         List<GroupEntry> partitions = topology.directoryGroups();
         refuseFor(Stream.concat(
-                        Stream.of(partitions.get((int) DirectoryCalls.partitionOf(id, partitions.size()))),
+                        Stream.of(partitions.get((int) Partitions.partitionOf(id, partitions.size()))),
                         Stream.ofNullable(topology.group(
                                 topology.shardAt(home.getKind(), home.getCell()).group())))
                 .flatMap(group -> Stream.concat(group.getMembersList().stream(), group.getWantedList().stream()))

@@ -218,7 +218,7 @@ final class PushWriter {
         }
         Map<Long, List<Pending>> byPartition = wave.stream()
                 .collect(Collectors.groupingBy(
-                        one -> DirectoryCalls.partitionOf(one.push.getId(), partitions),
+                        one -> Partitions.partitionOf(one.push.getId(), partitions),
                         TreeMap::new,
                         Collectors.toList()));
         List<CompletableFuture<List<Addressed>>> lookUps =

@@ -161,7 +161,7 @@ public final class Reconciler {
             Map<String, Row> rows = new LinkedHashMap<>();
             Map<String, List<Sighting>> sightings = new HashMap<>();
             Consumer<Row> reader = row -> {
-                if (DirectoryCalls.partitionOf(row.getId(), buckets) == bucket) {
+                if (Partitions.partitionOf(row.getId(), buckets) == bucket) {
                     rows.put(row.getId(), row);
                 }
             };

@@ -49,7 +49,7 @@ final class ShardInspector {
         if (read.hasTraces()) {
             AskTraces ask = read.getTraces();
             reply.setTraces(shard.view()
-                    .traces(ask, id -> DirectoryCalls.partitionOf(id, ask.getBuckets()) == ask.getBucket()));
+                    .traces(ask, id -> Partitions.partitionOf(id, ask.getBuckets()) == ask.getBucket()));
         }
         if (read.getCut()) {
             reply.setCut(cut(shard.view().cells()));

@@ -48,7 +48,7 @@ final class ShareClaims {
         Stream<Share> farewell() {
             return oldDevice().isEmpty() || oldDevice().equals(next.getDevice())
                     ? Stream.empty()
-                    : Stream.of(share(oldDevice(), id(), 0, version));
+                    : Stream.of(ShareTable.share(oldDevice(), id(), 0, version));
         }
 
         private Share claim(boolean joined) {
@@ -56,8 +56,8 @@ final class ShareClaims {
             boolean crowdedOut = next.hasCarried() && next.getReadsPerHour() == 0;
             int needed = crowdedOut ? 0 : needed(next.getReadsPerHour(), carried());
             Share share = joined && needed == 0
-                    ? share(next.getDevice(), ShareTable.JOINED, 0, 0)
-                    : share(next.getDevice(), id(), needed, version);
+                    ? ShareTable.share(next.getDevice(), ShareTable.JOINED, 0, 0)
+                    : ShareTable.share(next.getDevice(), id(), needed, version);
             return share.toBuilder().setJoined(joined).build();
         }
 
@@ -211,14 +211,5 @@ final class ShareClaims {
                 PARAMETER,
                 "device %s has only %d of its 30 reads_per_hour left, since %s; a share that is given up stays held for an hour"
                         .formatted(asked.getDevice(), ShareTable.roomBeside(others), holders));
-    }
-
-    static Share share(String device, String sensor, int readsPerHour, long version) {
-        return Share.newBuilder()
-                .setDevice(device)
-                .setSensor(sensor)
-                .setReadsPerHour(readsPerHour)
-                .setVersion(version)
-                .build();
     }
 }

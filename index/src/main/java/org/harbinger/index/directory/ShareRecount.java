@@ -126,7 +126,7 @@ final class ShareRecount {
                     .toList();
             List<Share> shares = sharing.stream()
                     .map(ShareRecount::sensorOf)
-                    .map(sensor -> ShareClaims.share(sensor.device(), sensor.id(), sensor.readsPerHour(), 0))
+                    .map(sensor -> ShareTable.share(sensor.device(), sensor.id(), sensor.readsPerHour(), 0))
                     .toList();
             return directory
                     .commitShares(Step.STEP_RECOUNT, shares, deadline)

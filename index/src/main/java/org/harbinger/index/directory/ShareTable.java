@@ -63,10 +63,10 @@ final class ShareTable {
     static Share standIn(int partition, int partitions) {
         String name = IntStream.iterate(0, n -> n + 1)
                 .mapToObj(n -> STAND_IN + n)
-                .filter(device -> DirectoryCalls.partitionOf(device, partitions) == partition)
+                .filter(device -> Partitions.partitionOf(device, partitions) == partition)
                 .findFirst()
                 .orElseThrow();
-        return ShareClaims.share(name, name, 1, 0);
+        return share(name, name, 1, 0);
     }
 
     ShareResult apply(ShareCommand command) {
@@ -255,5 +255,14 @@ final class ShareTable {
 
     private static long weigh(String device, @Nullable ByteString shares) {
         return shares == null || shares.isEmpty() ? 0 : (long) DEVICE_BYTES + device.length() + shares.size();
+    }
+
+    static Share share(String device, String sensor, int readsPerHour, long version) {
+        return Share.newBuilder()
+                .setDevice(device)
+                .setSensor(sensor)
+                .setReadsPerHour(readsPerHour)
+                .setVersion(version)
+                .build();
     }
 }

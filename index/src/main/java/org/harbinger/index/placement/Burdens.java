@@ -72,7 +72,6 @@ final class Burdens {
         return tally(server).burden;
     }
 
-
     /** The part of a server's burden that comes from the groups that it should lead. */
     double leading(String server) {
         return leadingWith(server, 0);
@@ -97,7 +96,6 @@ final class Burdens {
     Stream<String> lightestFirst() {
         return sorted().stream().map(tally -> tally.server);
     }
-
 
     private NavigableSet<Tally> sorted() {
         if (sorted == null) {

@@ -66,7 +66,7 @@ final class CopyRepairs {
                         !layout.isAvailable(server) && !layout.topology().isRecovering())
                 .findFirst());
         if (dead.isPresent()
-                || (Balancer.isSettled(group) && (leaving.isPresent() || servers.size() < Replicas.SMALLEST_SIZE))) {
+                || (Members.isSettled(group) && (leaving.isPresent() || servers.size() < Replicas.SMALLEST_SIZE))) {
             leaving.ifPresent(servers::remove);
             if (servers.size() >= layout.policy().votersOf(group)) {
                 want(group, servers);

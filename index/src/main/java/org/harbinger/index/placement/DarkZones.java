@@ -95,7 +95,7 @@ public final class DarkZones {
         return dark > 0
                 && (dark == down.size() || wanted.containsAll(layout.available()))
                 && wanted.size() - down.size() >= Replicas.SMALLEST_SIZE
-                && Balancer.isSettled(group)
+                && Members.isSettled(group)
                 && !layout.policy().hasBlockingZone(wanted)
                 && wanted.stream().noneMatch(server -> mustLeave(server, layout));
     }

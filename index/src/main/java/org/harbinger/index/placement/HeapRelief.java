@@ -32,7 +32,7 @@ final class HeapRelief {
                 .filter(group -> group.getId() != Topology.METADATA_GROUP && layout.isMovable(group))
                 .sorted(Comparator.comparingLong(headroom::bytesOf).reversed())
                 .toList();
-        boolean moving = !layout.burdens().groupsOn(server).stream().allMatch(Balancer::isSettled);
+        boolean moving = !layout.burdens().groupsOn(server).stream().allMatch(Members::isSettled);
         for (GroupEntry group : largestFirst) {
             if (headroom.staysCramped(server)) {
                 moving |= moveAway(group, server);

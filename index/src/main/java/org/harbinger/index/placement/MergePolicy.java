@@ -96,7 +96,7 @@ final class MergePolicy {
                 int moving = layout.load(donor).sensors();
                 if (moving <= MOST_DONOR_SENSORS
                         && layout.load(lower).sensors() + moving < most
-                        && Balancer.isSameSet(lower.getWantedList(), donor.getWantedList())
+                        && Members.isSameSet(lower.getWantedList(), donor.getWantedList())
                         && lower.getWanted(0).equals(donor.getWanted(0))
                         && Collections.disjoint(occupied, donor.getWantedList())
                         && Stream.of(lower, donor)

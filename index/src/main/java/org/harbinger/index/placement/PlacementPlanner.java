@@ -67,8 +67,8 @@ final class PlacementPlanner {
         return group.getCreated()
                 && !Split.isUnfinished(group)
                 && !group.getShard().hasMerge()
-                && Balancer.isSettled(group)
-                && Balancer.isSameSet(load.voters(), group.getWantedList())
+                && Members.isSettled(group)
+                && Members.isSameSet(load.voters(), group.getWantedList())
                 && load.leader().equals(group.getWanted(0));
     }
 }

@@ -35,7 +35,7 @@ final class Grouping {
                 execution,
                 listed,
                 topology,
-                Coordinator.rangesOf(query, topology),
+                QueryShards.rangesOf(query, topology),
                 MOST_SENSORS,
                 scope -> execution.inNextTurn(
                         taken -> execution.finish(answer(coordinator, query, taken, execution)), scope));

@@ -144,7 +144,7 @@ public final class IncrementalSearch {
             long[] written = usable == null ? null : usable.entries;
             ranges = usable != null && written != null && usable.topology.version() == topology.version()
                     ? usable.ranges
-                    : Coordinator.rangesOf(query, topology);
+                    : QueryShards.rangesOf(query, topology);
             closed = new ClosedParts(topology).missingFrom(query.kind(), query.area());
             if (usable != null && written != null && usable.ranges.equals(ranges) && closed.isEmpty()) {
                 fetchWritten(written);

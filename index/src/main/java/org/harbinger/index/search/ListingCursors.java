@@ -122,7 +122,7 @@ record ListingCursors(PinStore store, Query query, Topology topology, QueryExecu
         boolean needsKeeper = !fits && !whole.getIncomplete();
         Duration wait = needsKeeper ? FULL_KEEPER_WAIT : BRIEF_KEEPER_WAIT;
         execution.await(
-                store.keep(kept, QueryRelay.holdersOf(query, topology), !fits, wait, execution.loop()), receipt -> {
+                store.keep(kept, QueryShards.holdersOf(query, topology), !fits, wait, execution.loop()), receipt -> {
                     if (needsKeeper && !receipt.isSafe()) {
                         throw new Refusal(
                                 Refusal.Code.UNAVAILABLE, "no other server could go on with this listing; try another");

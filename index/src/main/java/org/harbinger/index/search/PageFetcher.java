@@ -69,7 +69,7 @@ final class PageFetcher implements QueryExecution.Look {
             if (reach != null && !reach.touches(pin.getFromCell(), pin.getFromCell() + pin.getCells())) {
                 continue;
             }
-            for (ShardRange range : Coordinator.rangesOf(
+            for (ShardRange range : QueryShards.rangesOf(
                     query.kind(), pin.getFromCell(), pin.getFromCell() + pin.getCells(), topology)) {
                 if (isLost(range)) {
                     round.add(ShardPart.without(ShardPart.Standing.MISSING, range.fromCell(), range.toCell()));

@@ -51,7 +51,7 @@ final class PinRenewals {
     void renew(String kind, List<Pin> pins, Topology metadata, Loop loop) {
         for (Pin pin : pins) {
             for (ShardRange range :
-                    Coordinator.rangesOf(kind, pin.getFromCell(), pin.getFromCell() + pin.getCells(), metadata)) {
+                    QueryShards.rangesOf(kind, pin.getFromCell(), pin.getFromCell() + pin.getCells(), metadata)) {
                 note(range.group(), pin.getChange(), loop);
             }
         }

@@ -92,7 +92,7 @@ final class Ranking {
                         .staleCopies()));
         Query byId = Query.of(query.kind(), query.area(), query.range(), Mode.RELIABLE)
                 .withOwnBounds(query.ownBounds());
-        for (ShardRange range : Coordinator.rangesOf(query, topology)) {
+        for (ShardRange range : QueryShards.rangesOf(query, topology)) {
             if (behind.stream()
                     .noneMatch(part -> part.fromCell() <= range.fromCell() && range.toCell() <= part.toCell())) {
                 execution.fetchOnly(round, byId, range, PartRequest.NOW, ids);
@@ -119,7 +119,7 @@ final class Ranking {
         float weight = doubted == 0 ? 1 : 0;
         Area.Point anchor = query.area().anchor();
         if (anchor == null || !query.area().hasDistances()) {
-            execution.fetchAll(round(then), query, Coordinator.rangesOf(query, topology), contenders, weight);
+            execution.fetchAll(round(then), query, QueryShards.rangesOf(query, topology), contenders, weight);
             return;
         }
         ShardRange home = topology.shardAt(query.kind(), Cells.ofAnchor(anchor));
@@ -128,7 +128,7 @@ final class Ranking {
             deciding = nearer.area();
             Round around = round(then);
             first.forEach(around::add);
-            for (ShardRange range : Coordinator.rangesOf(nearer, topology)) {
+            for (ShardRange range : QueryShards.rangesOf(nearer, topology)) {
                 if (range.group() != home.group()) {
                     execution.fetch(around, nearer, range, contenders, PartRequest.NOW, null, weight);
                 }

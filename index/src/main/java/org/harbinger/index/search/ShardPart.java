@@ -42,6 +42,9 @@ record ShardPart(
     /** Its id and its places are shared with the shard, unless it came from another server. */
     private static final long MOVER_BYTES = 200;
 
+    /** A wanted or a refused read, with its places in lists and maps, but without the letters of its id. */
+    static final long READ_BYTES = 128;
+
     /** How far a part can be trusted. The order is part of the wire format. */
     enum Standing {
         /** It holds everything committed before the query began. */
@@ -124,7 +127,7 @@ record ShardPart(
 
     long heapBytes() {
         return rows.heapBytes()
-                + Waits.heapBytes(wants)
+                + bytesOf(wants)
                 + MOVER_BYTES * movers.size()
                 + 2L * trail.getSerializedSize()
                 + 8L * remarks.getSerializedSize();
@@ -132,5 +135,10 @@ record ShardPart(
 
     boolean wantsReads() {
         return wants.getReadsCount() > 0;
+    }
+
+    /** What a query holds while it waits for some reads. */
+    private static long bytesOf(AskReads wants) {
+        return wants.getReadsCount() == 0 ? 0 : READ_BYTES * wants.getReadsCount() + wants.getSerializedSize();
     }
 }

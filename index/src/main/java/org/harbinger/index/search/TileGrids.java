@@ -6,7 +6,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.harbinger.api.Answer;
-import org.harbinger.api.Area;
 import org.harbinger.api.Query;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Rows;
@@ -48,19 +47,14 @@ final class TileGrids {
     /** {@code start} runs a count as any other query. */
     CompletableFuture<Answer> get(
             Query query, String app, Topology metadata, Loop loop, Function<Query, CompletableFuture<Answer>> start) {
-        Query source = query.withArea(sourceArea(query));
-        CompletableFuture<Answer> count = Coordinator.rangesOf(query, metadata).size() <= MOST_UNSHARED_SHARDS
+        Query source = query.withArea(QueryShards.sourceArea(query));
+        CompletableFuture<Answer> count = QueryShards.rangesOf(query, metadata).size() <= MOST_UNSHARED_SHARDS
                 ? start.apply(query).thenApply(TileGrids::whole)
                 : shared.get(
                         new Key(app, source, metadata.epoch()),
                         loop,
                         () -> start.apply(source).thenApply(TileGrids::whole));
-        return count.thenApply(found -> cut(found, tileOf(query)));
-    }
-
-    /** The tiles that share a count must be sent to the same servers. */
-    static Area sourceArea(Query query) {
-        return tileOf(query).source().box();
+        return count.thenApply(found -> cut(found, QueryShards.tileOf(query)));
     }
 
     /** An incomplete count is a failure, so that it is not kept and the next request tries again. */
@@ -84,13 +78,9 @@ final class TileGrids {
         return Objects.requireNonNull(count.extras().grid());
     }
 
-    private static Tile tileOf(Query query) {
-        return Tile.of((Area.Box) query.area());
-    }
-
     /** For a shard to count in. */
     static TileGrid empty(Query query) {
-        return TileGrid.toCount(tileOf(query));
+        return TileGrid.toCount(QueryShards.tileOf(query));
     }
 
     static TileGrid sum(Query query, ScopeSnapshot snapshot) {
@@ -108,8 +98,8 @@ final class TileGrids {
     /** For an answer that another server made. */
     static Answer addTo(Answer count, Query query, ByteString packed) {
         return query.projection().hasGrid()
-                ? count.withExtras(
-                        count.extras().withGrid(new TileGrid(tileOf(query)).addPacked(packed.asReadOnlyByteBuffer())))
+                ? count.withExtras(count.extras()
+                        .withGrid(new TileGrid(QueryShards.tileOf(query)).addPacked(packed.asReadOnlyByteBuffer())))
                 : count;
     }
 }

@@ -168,7 +168,6 @@ public final class ShardState {
         return gateways.getOrDefault(id, GatewayNews.getDefaultInstance());
     }
 
-
     /** The cells whose sensors are in the table end at this one. */
     long heldToCell() {
         return Math.max(contents.toCell(), time.getAbsorbing().getToCell());

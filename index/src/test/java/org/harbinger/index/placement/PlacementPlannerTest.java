@@ -156,7 +156,7 @@ class PlacementPlannerTest {
     }
 
     private Entry finish(GroupEntry group) {
-        if (!Balancer.isSettled(group)) {
+        if (!Members.isSettled(group)) {
             moves.computeIfAbsent(group.getId(), _ -> new ArrayList<>()).add(second);
         }
         group.getWantedList().stream()

@@ -13,7 +13,7 @@ import org.harbinger.api.Range;
 import org.harbinger.api.Sensor;
 import org.harbinger.cluster.Group;
 import org.harbinger.index.TestCluster;
-import org.harbinger.index.search.QueryRelay;
+import org.harbinger.index.search.QueryShards;
 import org.harbinger.index.shard.ShardMachine;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -31,7 +31,7 @@ class QuerySpreadTest {
 
     @Test
     void shouldRelayAHotPlaceToAllItsHoldersAlike() {
-        List<String> holders = QueryRelay.holdersOf(hot, cluster.node().topology());
+        List<String> holders = QueryShards.holdersOf(hot, cluster.node().topology());
         String front = cluster.running().stream()
                 .filter(server -> !holders.contains(server))
                 .findFirst()
@@ -50,7 +50,7 @@ class QuerySpreadTest {
 
     @Test
     void shouldTellAClientThatKnowsOneHolderOfTheOthersNowAndThen() {
-        String holder = QueryRelay.holdersOf(hot, cluster.node().topology()).getFirst();
+        String holder = QueryShards.holdersOf(hot, cluster.node().topology()).getFirst();
         List<List<String>> told = new ArrayList<>();
         for (int query = 0; query < 1_000; query++) {
             told.add(cluster.node(holder).betterServersFor(hot));
@@ -67,7 +67,8 @@ class QuerySpreadTest {
     void shouldCountTheCityOnOneReplicaOfEachShard() {
         Query count = Query.of(TestCluster.KIND, Area.EVERYWHERE, Range.atLeast(5), Mode.COUNT)
                 .withWaitMillis(0);
-        String gatherer = QueryRelay.holdersOf(count, cluster.node().topology()).getFirst();
+        String gatherer =
+                QueryShards.holdersOf(count, cluster.node().topology()).getFirst();
         for (int second = 0; second < 20; second++) {
             assertThat(cluster.search(gatherer, count).counts().inScope()).isEqualTo(400);
             cluster.runSeconds(1);

@@ -78,7 +78,7 @@ class UnequalServersTest {
         List<String> promoted = new ArrayList<>();
         List<Long> moved = new ArrayList<>();
         assertThat(rested).zipSatisfy(loaded, (after, before) -> {
-            if (!before.hasShard() && !Balancer.isSameSet(after.getMembersList(), before.getMembersList())) {
+            if (!before.hasShard() && !Members.isSameSet(after.getMembersList(), before.getMembersList())) {
                 moved.add(before.getId());
                 if (!after.getMembersList().contains(before.getWanted(0))) {
                     displaced.add(before.getWanted(0));

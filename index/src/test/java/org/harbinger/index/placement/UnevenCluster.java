@@ -112,7 +112,7 @@ final class UnevenCluster {
         boolean busy = !layout.changes().isEmpty();
         for (GroupEntry group : topology.groups()) {
             List<String> wanted = group.getWantedList();
-            if (Balancer.isSettled(group) && Balancer.isSameSet(wanted, votersOf(group))) {
+            if (Members.isSettled(group) && Members.isSameSet(wanted, votersOf(group))) {
                 continue;
             }
             busy = true;

@@ -42,7 +42,7 @@ class QueryRelayTest {
     }
 
     private List<String> holdersOf(Query query) {
-        return QueryRelay.holdersOf(query, cluster.node().topology());
+        return QueryShards.holdersOf(query, cluster.node().topology());
     }
 
     private String strangerTo(Query query) {

@@ -43,7 +43,7 @@ class ShapeCopiesTest {
     void grow() {
         cluster.register(600);
         cluster.settle();
-        gatherer = QueryRelay.holdersOf(QUERY, cluster.node().topology()).getFirst();
+        gatherer = QueryShards.holdersOf(QUERY, cluster.node().topology()).getFirst();
         others = cluster.running().stream()
                 .filter(name -> !name.equals(gatherer))
                 .toList();

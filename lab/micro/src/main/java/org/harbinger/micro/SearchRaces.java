@@ -1,5 +1,6 @@
 package org.harbinger.micro;
 
+import org.harbinger.core.search.Odds;
 import static org.openjdk.jcstress.annotations.Expect.ACCEPTABLE;
 import static org.openjdk.jcstress.annotations.Expect.FORBIDDEN;
 
@@ -36,7 +37,7 @@ public final class SearchRaces {
      * A shard of one sensor, whose first reading has the number and the value 1. If its readings are old it is a usual sensor, which goes
      * straight from its line to its row. If they are fresh it is verified, and so judged alone.
      */
-    private static final class Shard implements ShardSearch.Odds {
+    private static final class Shard implements Odds {
         private final SensorTable table = new SensorTable(1);
         private final ShardSearch search = new ShardSearch(table, this);
         private final long ageMillis;

@@ -16,7 +16,7 @@ import org.harbinger.api.Query;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.IndexNode;
-import org.harbinger.server.Origins;
+import org.harbinger.server.access.Origins;
 import org.harbinger.server.http.Reply;
 import org.harbinger.server.http.Request;
 import org.harbinger.server.http.Route;

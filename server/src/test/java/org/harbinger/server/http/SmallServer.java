@@ -36,9 +36,9 @@ import org.harbinger.runtime.Role;
 import org.harbinger.server.ApiServer;
 import org.harbinger.server.ClusterFolder;
 import org.harbinger.server.Https;
-import org.harbinger.server.Origins;
-import org.harbinger.server.Secrets;
-import org.harbinger.server.StandInToken;
+import org.harbinger.server.access.Origins;
+import org.harbinger.server.access.Secrets;
+import org.harbinger.server.access.StandInToken;
 
 /** A cluster of one in a process of its own, with the least heap that the manual allows. It ends if that runs out. */
 final class SmallServer implements AutoCloseable {

@@ -28,7 +28,6 @@ public final class NearbyMoves {
         return !districts.of(slot).hypotheses.best().isCalm();
     }
 
-
     /** From 0 in calm to 1 in a district that has just moved together, or within a few districts of one. */
     public float exposure(int slot) {
         District district = districts.of(slot);

@@ -3,14 +3,27 @@ package org.harbinger.lab.cli;
 import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static java.util.Map.entry;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Sets;
+import com.google.common.graph.GraphBuilder;
+import com.google.common.graph.Graphs;
+import com.google.common.graph.MutableGraph;
 import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -35,6 +48,27 @@ class ArchitectureTest {
             "java\\.util\\.UUID\\.randomUUID\\(\\)",
             "java\\.security\\.SecureRandom\\..*",
             "java\\.util\\.Collections\\.shuffle\\(java\\.util\\.List\\)"));
+
+    private static final int USUAL_LARGEST_CYCLE = 3;
+
+    /** The packages that have a larger cycle of classes. Lower a number when you can, and raise none. */
+    private static final Map<String, Integer> LARGEST_CYCLES = Map.ofEntries(
+            entry("api", 5),
+            entry("cluster.replica", 33),
+            entry("core.forecast", 5),
+            entry("core.forecast.model", 6),
+            entry("core.forecast.neighbours", 8),
+            entry("core.geo", 7),
+            entry("core.table", 4),
+            entry("gateway.gbfs", 4),
+            entry("index.placement", 5),
+            entry("index.search", 20),
+            entry("index.shard", 34),
+            entry("index.watch", 4),
+            entry("server.http", 16),
+            entry("sim", 13),
+            entry("transfer", 6),
+            entry("wire", 8));
 
     @ParameterizedTest
     @CsvSource({
@@ -70,10 +104,22 @@ class ArchitectureTest {
         slices().matching("org.harbinger.(*)..").should().beFreeOfCycles().check(CLASSES);
     }
 
-    /** Generated messages are left out, since they are plain data that any layer may pass on. */
+    /** A shard's old rules work on its state, and the shard enters them, so those two packages count as one. */
     @Test
-    void theIndexsPackagesFormNoCycle() {
-        slices().matching("org.harbinger.index.(*)").should().beFreeOfCycles().check(CLASSES);
+    void packagesFormNoCycle() {
+        assertThat(cycles(type -> type.getPackageName().replace("index.shard.old", "index.shard")))
+                .isEmpty();
+    }
+
+    /** A class that is on a cycle can be understood only together with all the others there. Nested classes count as their outer one. */
+    @Test
+    void noCycleOfClassesHasGrown() {
+        assertThat(cycles(type -> type.getName().replaceFirst("\\$.*", ""))).allSatisfy(cycle -> {
+            String home = cycle.first().replaceAll("^org\\.harbinger\\.|\\.\\w+$", "");
+            assertThat(cycle)
+                    .as("a cycle in " + home)
+                    .hasSizeLessThanOrEqualTo(LARGEST_CYCLES.getOrDefault(home, USUAL_LARGEST_CYCLE));
+        });
     }
 
     /** The rest is public only so that the forecasts can have three packages. */
@@ -143,6 +189,21 @@ class ArchitectureTest {
                 .haveNameMatching(
                         "io\\.netty\\..*|java\\.net\\..*|java\\.nio\\.channels\\..*|java\\.nio\\.file\\.Files|.*\\.RealHost")
                 .check(CLASSES);
+    }
+
+    /** The sets of units that all depend on each other. Generated messages are left out, since they are plain data. */
+    private static Set<SortedSet<String>> cycles(Function<JavaClass, String> unitOf) {
+        MutableGraph<String> uses =
+                GraphBuilder.directed().allowsSelfLoops(true).build();
+        CLASSES.stream()
+                .flatMap(type -> type.getDirectDependenciesFromSelf().stream())
+                .filter(use -> use.getTargetClass().getName().matches("org\\.harbinger\\.(?!.*\\.wire\\.).*"))
+                .forEach(use -> uses.putEdge(unitOf.apply(use.getOriginClass()), unitOf.apply(use.getTargetClass())));
+        return uses.nodes().stream()
+                .map(unit -> new TreeSet<>(Sets.intersection(
+                        Graphs.reachableNodes(uses, unit), Graphs.reachableNodes(Graphs.transpose(uses), unit))))
+                .filter(cycle -> cycle.size() > 1)
+                .collect(Collectors.toSet());
     }
 
     private static boolean isRealWorld(JavaAccess<?> access) {

@@ -26,7 +26,6 @@ public final class RadioModel {
         this.timeoutMillis = (int) Math.clamp(2 * spec.p99Millis(), 1, LONGEST_DELAY_MILLIS);
     }
 
-
     /** Transmits to a sensor. It takes its reading when the request arrives, even if the reply is then held up. */
     public ContactOutcome contact(int sensor, long timeMillis) {
         return draw(sensor, timeMillis, 0.5, luck.stream(sensor, timeMillis));

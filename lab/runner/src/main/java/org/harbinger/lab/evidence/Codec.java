@@ -25,7 +25,6 @@ import org.harbinger.api.Sensor;
 import org.harbinger.api.SensorGroup;
 import org.harbinger.core.geo.AreaCodec;
 import org.harbinger.core.geo.wire.AreaSpec;
-import org.harbinger.lab.traffic.PlannedQuery;
 import org.jspecify.annotations.Nullable;
 
 /** The stored form of each piece of evidence. Of a row it keeps only what is checked or scored. */

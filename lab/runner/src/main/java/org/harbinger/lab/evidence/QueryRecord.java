@@ -3,7 +3,6 @@ package org.harbinger.lab.evidence;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.harbinger.api.Answer;
-import org.harbinger.lab.traffic.PlannedQuery;
 
 /**
  * A request and all that came back for it.

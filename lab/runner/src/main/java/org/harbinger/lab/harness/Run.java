@@ -32,6 +32,7 @@ import org.harbinger.lab.evidence.Blocks;
 import org.harbinger.lab.evidence.CitySensors;
 import org.harbinger.lab.evidence.FaultLog;
 import org.harbinger.lab.evidence.LoggedContact;
+import org.harbinger.lab.evidence.PlannedQuery;
 import org.harbinger.lab.evidence.QueryRecord;
 import org.harbinger.lab.evidence.RecentContacts;
 import org.harbinger.lab.evidence.Roster;
@@ -40,7 +41,6 @@ import org.harbinger.lab.load.Driver;
 import org.harbinger.lab.report.ContactBook;
 import org.harbinger.lab.score.FieldTruth;
 import org.harbinger.lab.score.Scorer;
-import org.harbinger.lab.traffic.PlannedQuery;
 import org.harbinger.lab.traffic.Traffic;
 import org.jspecify.annotations.Nullable;
 

@@ -13,7 +13,7 @@ import org.harbinger.api.PushedReading;
 import org.harbinger.api.Query;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.admin.ClusterStatus;
-import org.harbinger.lab.traffic.PlannedQuery;
+import org.harbinger.lab.evidence.PlannedQuery;
 import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.Loop;
 

@@ -6,8 +6,8 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Stream;
+import org.harbinger.lab.evidence.PlannedQuery;
 import org.harbinger.lab.evidence.Witness;
-import org.harbinger.lab.traffic.PlannedQuery;
 import org.harbinger.lab.traffic.Traffic;
 
 /**

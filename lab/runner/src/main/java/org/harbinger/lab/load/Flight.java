@@ -6,10 +6,10 @@ import java.util.function.Consumer;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Query;
 import org.harbinger.lab.evidence.Outcome;
+import org.harbinger.lab.evidence.PlannedQuery;
 import org.harbinger.lab.evidence.QueryRecord;
 import org.harbinger.lab.evidence.ReceivedPage;
 import org.harbinger.lab.evidence.Witness;
-import org.harbinger.lab.traffic.PlannedQuery;
 import org.harbinger.runtime.Clock;
 import org.jspecify.annotations.Nullable;
 

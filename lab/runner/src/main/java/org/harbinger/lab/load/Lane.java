@@ -3,7 +3,7 @@ package org.harbinger.lab.load;
 import java.util.concurrent.CompletableFuture;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Query;
-import org.harbinger.lab.traffic.PlannedQuery;
+import org.harbinger.lab.evidence.PlannedQuery;
 import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.Loop;
 

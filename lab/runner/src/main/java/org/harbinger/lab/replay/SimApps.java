@@ -14,8 +14,8 @@ import org.harbinger.api.WatchEvent;
 import org.harbinger.client.HarbingerClient;
 import org.harbinger.client.Session;
 import org.harbinger.client.Watch;
+import org.harbinger.lab.evidence.PlannedQuery;
 import org.harbinger.lab.load.AsSent;
-import org.harbinger.lab.traffic.PlannedQuery;
 import org.harbinger.wire.Format;
 import org.jspecify.annotations.Nullable;
 

@@ -30,8 +30,8 @@ import org.harbinger.index.calls.RequestArrival;
 import org.harbinger.index.directory.Registry;
 import org.harbinger.index.metadata.ClosedParts;
 import org.harbinger.index.metadata.Topology;
+import org.harbinger.lab.evidence.PlannedQuery;
 import org.harbinger.lab.load.ClusterUnderTest;
-import org.harbinger.lab.traffic.PlannedQuery;
 import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.Loop;
 

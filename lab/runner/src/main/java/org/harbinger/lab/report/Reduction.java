@@ -20,12 +20,12 @@ import org.harbinger.lab.check.Promises;
 import org.harbinger.lab.evidence.EvidenceFile;
 import org.harbinger.lab.evidence.FaultFile;
 import org.harbinger.lab.evidence.Outcome;
+import org.harbinger.lab.evidence.PlannedQuery;
 import org.harbinger.lab.evidence.QueryRecord;
 import org.harbinger.lab.evidence.ReceivedPage;
 import org.harbinger.lab.evidence.Recorder;
 import org.harbinger.lab.evidence.Witness;
 import org.harbinger.lab.score.Score;
-import org.harbinger.lab.traffic.PlannedQuery;
 
 /**
  * Shrinks one machine's logs to what {@link Review} still needs, so that many machines share the work and little travels.

@@ -18,7 +18,8 @@ import org.harbinger.field.scenario.Event;
 import org.harbinger.field.scenario.Scenario;
 import org.harbinger.field.world.City;
 import org.harbinger.field.world.Jump;
-import org.harbinger.lab.traffic.PlannedQuery.Origin;
+import org.harbinger.lab.evidence.PlannedQuery;
+import org.harbinger.lab.evidence.PlannedQuery.Origin;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import org.harbinger.api.Query;
 import org.harbinger.api.Range;
 import org.harbinger.core.search.ForecastTime;
+import org.harbinger.core.search.Odds;
 import org.harbinger.core.search.Scope;
 import org.harbinger.core.search.ShardSearch;
 import org.harbinger.core.table.SensorTable;
@@ -78,7 +79,7 @@ public final class SearchRaces {
         Forecasts early = FIRST.get(new Asked(search, range));
         if (early == null || early.bySlot.length != table.slots()) {
             Forecasts now = new Forecasts(table.tileVersions().writes(), new float[table.slots()]);
-            ((ShardSearch.Odds) field(search, "odds").get(search))
+            ((Odds) field(search, "odds").get(search))
                     .probabilities(
                             IntStream.range(0, table.slots()).toArray(), 0, table.slots(), range, time, now.bySlot);
             FIRST.put(new Asked(search, range), now);

@@ -9,7 +9,6 @@ import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
 import org.harbinger.api.Range;
 import org.harbinger.api.Rows;
-import org.harbinger.lab.traffic.PlannedQuery;
 
 /** Ten docks on a street that runs north from (0, 0), dock n at n times 111 m, and an eleventh not yet registered. */
 public final class Street implements Sensors {

@@ -17,11 +17,11 @@ import org.harbinger.api.SensorGroup;
 import org.harbinger.field.world.Jump;
 import org.harbinger.lab.evidence.FaultLog;
 import org.harbinger.lab.evidence.LoggedContact;
+import org.harbinger.lab.evidence.PlannedQuery;
 import org.harbinger.lab.evidence.QueryRecord;
 import org.harbinger.lab.evidence.RecentContacts;
 import org.harbinger.lab.evidence.Roster;
 import org.harbinger.lab.evidence.Street;
-import org.harbinger.lab.traffic.PlannedQuery;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 

@@ -9,7 +9,8 @@ import java.util.function.Predicate;
 import org.harbinger.api.Mode;
 import org.harbinger.field.scenario.Scenario;
 import org.harbinger.field.world.City;
-import org.harbinger.lab.traffic.PlannedQuery.Origin;
+import org.harbinger.lab.evidence.PlannedQuery;
+import org.harbinger.lab.evidence.PlannedQuery.Origin;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 

@@ -1,4 +1,4 @@
-package org.harbinger.server;
+package org.harbinger.server.access;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

@@ -1,4 +1,4 @@
-package org.harbinger.lab.traffic;
+package org.harbinger.lab.evidence;
 
 import org.harbinger.api.Query;
 import org.jspecify.annotations.Nullable;

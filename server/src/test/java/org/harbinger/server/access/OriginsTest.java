@@ -1,4 +1,4 @@
-package org.harbinger.server;
+package org.harbinger.server.access;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

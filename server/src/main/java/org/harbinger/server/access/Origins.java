@@ -1,4 +1,4 @@
-package org.harbinger.server;
+package org.harbinger.server.access;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -57,13 +57,13 @@ public final class Origins {
     }
 
     /** Whether the request was sent to a name of the cluster. If a browser used HTTPS, a certificate has vouched for the name. */
-    boolean knowHost(HttpHeaders headers, Collection<Server> cluster) {
+    public boolean knowHost(HttpHeaders headers, Collection<Server> cluster) {
         return hosts.contain(headers.get(HttpHeaderNames.HOST, ""), cluster)
                 || ("same-origin".equals(headers.get(SITE)) && cameOverTls(headers, cluster));
     }
 
     /** Whether the request is a program's, a person's own, or that of a page of the cluster or of a named site. */
-    boolean admit(HttpHeaders headers, Collection<Server> cluster) {
+    public boolean admit(HttpHeaders headers, Collection<Server> cluster) {
         if (named.contains("*")) {
             return true;
         }

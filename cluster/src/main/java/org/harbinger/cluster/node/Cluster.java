@@ -1,9 +1,15 @@
-package org.harbinger.cluster;
+package org.harbinger.cluster.node;
 
 import java.io.IOException;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import org.harbinger.cluster.ClusterConfig;
+import org.harbinger.cluster.Replicas;
+import org.harbinger.cluster.Roster;
+import org.harbinger.cluster.Rpc;
+import org.harbinger.cluster.StateMachine;
+import org.harbinger.cluster.Witnesses;
 import org.harbinger.cluster.replica.LocalReplicas;
 import org.harbinger.cluster.rpc.NetworkRpc;
 import org.harbinger.cluster.rpc.PeerAuthenticator;

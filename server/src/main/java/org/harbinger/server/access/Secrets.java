@@ -1,4 +1,4 @@
-package org.harbinger.server;
+package org.harbinger.server.access;
 
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
@@ -26,7 +26,7 @@ public final class Secrets {
         return generate(KEY_PREFIX);
     }
 
-    static boolean looksLikeApiKey(String secret) {
+    public static boolean looksLikeApiKey(String secret) {
         return secret.startsWith(KEY_PREFIX);
     }
 

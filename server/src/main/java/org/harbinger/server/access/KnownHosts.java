@@ -1,4 +1,4 @@
-package org.harbinger.server;
+package org.harbinger.server.access;
 
 import java.util.Collection;
 import java.util.List;
