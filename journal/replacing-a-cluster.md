@@ -47,7 +47,7 @@ It was written before any code, and these gaps showed while building it.
 ## Tests
 
 `ReturningClusterTest` runs both clusters in one simulation with the same credentials, which is the worse case. `ReplacementTest` has the commands over real TLS, and `RelayTest` the gateway's choice.
-`lab/bugs/budget/old_cluster_returns_after_restore.py` and `lab/bugs/recovery/replaced_token_returns_with_restore.py` repeat the check's steps on real processes.
+`lab/bugs/budget/old_cluster_returns_after_restore.py` and `adb4a9b2:lab/bugs/recovery/replaced_token_returns_with_restore.py` repeat the check's steps on real processes.
 
 One guess was wrong. A new test expected more than 8 reads in the half hour after a gateway was resumed, and saw exactly 8. The documented pauses allow reads at 260 s and 910 s and then every 130 s, which is 8, so the expectation was corrected.
 

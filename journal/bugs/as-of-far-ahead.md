@@ -1,6 +1,6 @@
 # A correction from a clock that was far ahead was acknowledged and dropped
 
-**How it showed.** An independent check of the connectors found it, with `lab/bugs/connectors/as_of_far_ahead_loses_correction.py`. No release had this.
+**How it showed.** An independent check of the connectors found it, with `adb4a9b2:lab/bugs/connectors/as_of_far_ahead_loses_correction.py`. No release had this.
 
 **Cause.** An `as_of` was silently cut to 5 s after its arrival, so its order was lost.
 

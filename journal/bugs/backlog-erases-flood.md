@@ -1,6 +1,6 @@
 # One sensor's late readings erased its district's flood
 
-**Found by** an independent check of labels: `lab/bugs/labels/backlog_erases_flood.py`.
+**Found by** an independent check of labels: `adb4a9b2:lab/bugs/labels/backlog_erases_flood.py`.
 
 **How it showed.** In a flood, one gauge sent its stored readings of three hours. Its 108 neighbours that had yet to push went from 0.95 to rejected at 0.0001.
 

@@ -8,4 +8,4 @@
 
 **Cost.** If two timely uplinks of one device change places within 5 s, and their frame counts do not show it, the sensor is unchecked until the next. It used to keep the later one.
 
-**Test.** `MessageReaderTest.aTimelyUplinkBehindABacklogHoldsAsOfALaterTimeThanThatBacklog`, and `lab/bugs/connectors/backlog_with_fresh_end_left_unchecked.py`.
+**Test.** `MessageReaderTest.aTimelyUplinkBehindABacklogHoldsAsOfALaterTimeThanThatBacklog`, and `adb4a9b2:lab/bugs/connectors/backlog_with_fresh_end_left_unchecked.py`.

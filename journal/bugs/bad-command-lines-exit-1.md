@@ -1,6 +1,6 @@
 # Some bad command lines exited with 1
 
-**Found by** an independent check of the operator's tools, with `lab/bugs/recovery/bad_command_lines_exit_1.py`.
+**Found by** an independent check of the operator's tools, with `adb4a9b2:lab/bugs/recovery/bad_command_lines_exit_1.py`.
 
 **How it showed.** Six commands that lacked an argument, or had two that exclude each other, exited with 1 in place of 2.
 

@@ -1,6 +1,6 @@
 # A backlog was lost between create and restore
 
-**Found by** an independent check of the connectors: `lab/bugs/connectors/bridge_backlog_lost_before_restore.py`.
+**Found by** an independent check of the connectors: `adb4a9b2:lab/bugs/connectors/bridge_backlog_lost_before_restore.py`.
 
 **How it showed.** A running bridge acknowledged 200 messages that the new, empty cluster had refused.
 

@@ -1,6 +1,6 @@
 # One unknown id stopped the bridge in a cluster with no gateways
 
-**Found by** an independent check of the clients and connectors: `lab/bugs/connectors/bridge_blocked_without_gateways.py`.
+**Found by** an independent check of the clients and connectors: `adb4a9b2:lab/bugs/connectors/bridge_blocked_without_gateways.py`.
 
 **How it showed.** Nothing more was saved, and the log said to restore a backup.
 

@@ -1,6 +1,6 @@
 # A held ChirpStack uplink undid a later one
 
-**How it showed.** An independent check of the fixes to connectors found it (`lab/bugs/connectors/bridge_held_uplink_undoes_later.py`). It ended a later "out of service", put a flood in doubt, or replaced it across a new join. [The fix for slow radio gateways](bridge-slow-radio-gateway.md) had caused it.
+**How it showed.** An independent check of the fixes to connectors found it (`adb4a9b2:lab/bugs/connectors/bridge_held_uplink_undoes_later.py`). It ended a later "out of service", put a flood in doubt, or replaced it across a new join. [The fix for slow radio gateways](bridge-slow-radio-gateway.md) had caused it.
 
 **Cause.** Every late uplink claimed its `nsTime` as `as_of`, whatever its frame count. Counts from two joins were compared as one.
 

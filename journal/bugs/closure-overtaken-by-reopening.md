@@ -11,8 +11,8 @@
 **What failed first.** Dropping such a closure. `as_of` is kept for each sensor and not for each source, so a feed's copy could then have hidden a bridge's fault.
 
 Then an independent check showed that the kept `as_of` hid a correction, if the reopening had overtaken both that and its count. So a new value that a later statement has overtaken is now taken, and left in doubt until it is stated again.
-`inNoOrderDoesAReopeningHideACorrection` and `lab/bugs/connectors/correction_lost_behind_bare_reopening.py` show that.
+`inNoOrderDoesAReopeningHideACorrection` and `adb4a9b2:lab/bugs/connectors/correction_lost_behind_bare_reopening.py` show that.
 
 **Cost.** A station whose feed has no usable count for it when the feed's gateway starts is unchecked at once. Before, its last count went on ageing.
 
-**Test.** `RestatementOrdersTest.aDelayedClosureDoesNotFollowItsReopening` and `aReopeningWithNoValueMayOvertakeItsClosure`, and `lab/bugs/connectors/reopening_that_overtakes_closure_is_lost.py`.
+**Test.** `RestatementOrdersTest.aDelayedClosureDoesNotFollowItsReopening` and `aReopeningWithNoValueMayOvertakeItsClosure`, and `adb4a9b2:lab/bugs/connectors/reopening_that_overtakes_closure_is_lost.py`.

@@ -1,6 +1,6 @@
 # An invisible mark at the edge of an id made a second sensor
 
-**Found by** an independent check on real processes, with `lab/bugs/inputs/csv-invisible-mark-in-id.py`.
+**Found by** an independent check on real processes, with `adb4a9b2:lab/bugs/inputs/csv-invisible-mark-in-id.py`.
 
 **How it showed.** A file was joined from two parts, each with a byte-order mark. The import exited with 0, left d2 unchanged, and made a twin whose id began with the mark.
 

@@ -1,6 +1,6 @@
 # One damaged bit turned a lone server's cluster version to 0
 
-**How it showed.** An independent check of replication found it (`lab/bugs/replication/damaged_server_file_lowers_version.py`). Every push got a 503 while `status` said healthy.
+**How it showed.** An independent check of replication found it (`adb4a9b2:lab/bugs/replication/damaged_server_file_lowers_version.py`). Every push got a 503 while `status` said healthy.
 
 **Cause.** The version was only in the `server` file and in other servers' frames. A damaged file passed for an empty folder's.
 

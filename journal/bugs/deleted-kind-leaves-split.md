@@ -1,6 +1,6 @@
 # A deleted kind left half a split behind
 
-**Found by** an independent check of replication, with `lab/bugs/replication/deleted_kind_leaves_split.py`.
+**Found by** an independent check of replication, with `adb4a9b2:lab/bugs/replication/deleted_kind_leaves_split.py`.
 
 **How it showed.** A kind was deleted while its shards were divided ahead of a load. One group stayed, and the next kind of that name took no sensors in its range. Backups then failed for the whole cluster.
 

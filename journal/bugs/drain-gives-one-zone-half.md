@@ -1,6 +1,6 @@
 # A drain gave one zone half of every group for a moment
 
-**How it showed.** An independent check of operations found it (`lab/bugs/operating/drain_gives_one_zone_half.py`). With zones of two, two and one servers, a drain left four voters for about 2 s. Losing the full zone then stopped the cluster.
+**How it showed.** An independent check of operations found it (`adb4a9b2:lab/bugs/operating/drain_gives_one_zone_half.py`). With zones of two, two and one servers, a drain left four voters for about 2 s. Losing the full zone then stopped the cluster.
 
 **Cause.** `CopyRepairs` dropped the draining server without a look at zones, and only a later round dropped the fourth voter. Its three other kinds of plan did not look either.
 

@@ -1,6 +1,6 @@
 # A dry run missed refusals of shares
 
-**Found by** an independent check of writes, with `lab/bugs/writes/dry_run_misses_refusals.py`.
+**Found by** an independent check of writes, with `adb4a9b2:lab/bugs/writes/dry_run_misses_refusals.py`.
 
 **How it showed.** It reported 5,000 rows as created. The load then refused 2,500.
 

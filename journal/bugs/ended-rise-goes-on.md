@@ -1,6 +1,6 @@
 # A rise that had ended went on for ever
 
-**Found by** an independent check of labels: `lab/bugs/labels/ended_rise_goes_on.py`.
+**Found by** an independent check of labels: `adb4a9b2:lab/bugs/labels/ended_rise_goes_on.py`.
 
 **How it showed.** Two hours after a steady rise, 18 to 53 of 60 gauges were rejected for the level that each had pushed eight times in a row.
 

@@ -1,6 +1,6 @@
 # After a change of a kind's max_age_s has its 200, /estimate goes by the old limit for up to a second
 
-An independent check found it on real processes, and `lab/bugs/writes/estimate_keeps_old_max_age.py` shows it.
+An independent check found it on real processes, and `adb4a9b2:lab/bugs/writes/estimate_keeps_old_max_age.py` shows it.
 
 **Promise:** P80 (docs/reference/write-order.md: a change to a kind gets its 200 once every shard uses it), and P31 (`doubt` is given where a search would distrust the forecast).
 

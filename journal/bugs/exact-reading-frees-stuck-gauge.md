@@ -1,6 +1,6 @@
 # A stuck gauge is freed by a reading that only has more decimals than its history
 
-**How it showed.** An independent check imported the history of a gauge that had been at 1.053 m for a week, with two decimals. It was stuck, until it pushed 1.053 and became a match at 0.9999. A history in whole numbers freed a monitor that was stuck at 12.4 (P21). `lab/bugs/labels/exact_push_frees_gauge_stuck_in_rounded_history.py` shows both.
+**How it showed.** An independent check imported the history of a gauge that had been at 1.053 m for a week, with two decimals. It was stuck, until it pushed 1.053 and became a match at 0.9999. A history in whole numbers freed a monitor that was stuck at 12.4 (P21). `adb4a9b2:lab/bugs/labels/exact_push_frees_gauge_stuck_in_rounded_history.py` shows both.
 
 **Cause.** The earlier allowance for rounding was only in the upload of a model, and wanted at least one decimal.
 

@@ -1,6 +1,6 @@
 # One id, "//" and a no-break space, made a whole export fail to import
 
-**Found by** an independent check on real processes, with `lab/bugs/operating/export_with_marked_id_does_not_import.py`.
+**Found by** an independent check on real processes, with `adb4a9b2:lab/bugs/operating/export_with_marked_id_does_not_import.py`.
 
 **How it showed.** The import exited with 1, "ids must not be empty", and named no line.
 

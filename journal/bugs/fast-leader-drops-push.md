@@ -1,6 +1,6 @@
 # A leader that was 1.5 s ahead dropped a later push
 
-**Found by** an independent check of the fixes, with `lab/bugs/writes/fast_leader_drops_later_push.py`.
+**Found by** an independent check of the fixes, with `adb4a9b2:lab/bugs/writes/fast_leader_drops_later_push.py`.
 
 **How it showed.** A dock pushed 0 half a second after it was verified. The push was acknowledged, and the dock stayed a match.
 

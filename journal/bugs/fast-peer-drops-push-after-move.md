@@ -1,6 +1,6 @@
 # A server with a true clock dated a move by its peer's fast one
 
-**How it showed.** An independent check of the order of readings found it on real servers, with `lab/bugs/writes/fast_peer_drops_push_after_move.py`.
+**How it showed.** An independent check of the order of readings found it on real servers, with `adb4a9b2:lab/bugs/writes/fast_peer_drops_push_after_move.py`.
 Of three servers one was 1.7 s ahead and one dead. A push just after a move was acknowledged and dropped, though both went through the true one.
 
 **Cause.** [An earlier fix](slow-server-drops-push-after-move.md) took the middle of the servers that answered, and the later of two. Wrong clocks need not be a minority of those.

@@ -1,6 +1,6 @@
 # A flood in London was forecast in Rome
 
-**Found by** an independent check of labels: `lab/bugs/labels/flood_spreads_to_far_city.py`.
+**Found by** an independent check of labels: `adb4a9b2:lab/bugs/labels/flood_spreads_to_far_city.py`.
 
 **How it showed.** London's 135 gauges rose. All 30 in Rome became matches at 0.996, against their own readings of two minutes before.
 

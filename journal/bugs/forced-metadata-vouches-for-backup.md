@@ -1,6 +1,6 @@
 # Forced metadata vouched for a backup that lacked a sensor
 
-**Found by** an independent check of the operator's tools, with `lab/bugs/operating/restore_claims_to_cover_later_sensor.py`.
+**Found by** an independent check of the operator's tools, with `adb4a9b2:lab/bugs/operating/restore_claims_to_cover_later_sensor.py`.
 
 **How it showed.** A server was down while a sensor was added, and was then the only survivor. `restore` exited with 0, and answers were complete without that sensor.
 

@@ -1,6 +1,6 @@
 # A `next` link that is seconds old gets a 410, once its listing's first page is five minutes old
 
-An independent check found it on real processes, and `lab/bugs/searches/fresh_cursor_expires.py` shows it.
+An independent check found it on real processes, and `adb4a9b2:lab/bugs/searches/fresh_cursor_expires.py` shows it.
 
 **Promise:** P12 (docs/apps/search.md, "Get every page": "A `next` normally works for five minutes or more"; docs/reference/guarantees.md, "Limits of promise 2"). No page says that the whole listing must end within five minutes.
 

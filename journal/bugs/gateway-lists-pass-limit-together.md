@@ -1,6 +1,6 @@
 # Lists of gateways that are sent to different servers at once pass the cluster's limit of 20,000 together
 
-An independent check found it on real processes, and `lab/bugs/limits/gateway_lists_pass_limit_together.py` shows it. The cause comes from reading the code.
+An independent check found it on real processes, and `adb4a9b2:lab/bugs/limits/gateway_lists_pass_limit_together.py` shows it. The cause comes from reading the code.
 
 **Promise:** docs/reference/limits.md (20,000 gateways in a cluster), which guards P67.
 

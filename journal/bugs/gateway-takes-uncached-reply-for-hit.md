@@ -1,6 +1,6 @@
 # A proxy that said it does not cache was taken for a hit
 
-**Found by** an independent check of the fixes to the connectors: `lab/bugs/connectors/gateway_takes_uncached_reply_for_hit.py`. No release had it.
+**Found by** an independent check of the fixes to the connectors: `adb4a9b2:lab/bugs/connectors/gateway_takes_uncached_reply_for_hit.py`. No release had it.
 
 **How it showed.** Devices behind `PRIVATE_NOSTORE`, `NONE/UNKNOWN`, `disabled` or `X-No-Cache: 1` gave no reading.
 

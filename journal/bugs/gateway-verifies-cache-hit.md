@@ -1,6 +1,6 @@
 # A cache hit verified a match
 
-**Found by** an independent check of the connectors: `lab/bugs/connectors/gateway_verifies_cache_hit.py`.
+**Found by** an independent check of the connectors: `adb4a9b2:lab/bugs/connectors/gateway_verifies_cache_hit.py`.
 
 **How it showed.** `hit=?1`, `hit-front` and `TCP_REFRESH_FAIL_OLD` verified.
 

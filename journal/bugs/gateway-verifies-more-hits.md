@@ -1,6 +1,6 @@
 # A cached reply verifies if its report is spelt another way
 
-**How it showed.** An independent check of the connectors put a proxy before a device. With `X-CacheStatus: HIT`, `X_Cache_Status: HIT`, `X-Cache-Info: cached`, or a hit in brackets after a miss, the stored value became a verified match (P89). `lab/bugs/connectors/gateway_verifies_more_hits.py` shows it.
+**How it showed.** An independent check of the connectors put a proxy before a device. With `X-CacheStatus: HIT`, `X_Cache_Status: HIT`, `X-Cache-Info: cached`, or a hit in brackets after a miss, the stored value became a verified match (P89). `adb4a9b2:lab/bugs/connectors/gateway_verifies_more_hits.py` shows it.
 
 **Cause.** `HeaderAge` knew a header's name only with hyphens, and found a hit only between spaces.
 

@@ -1,6 +1,6 @@
 # A corrected count is learnt as a jump in no time
 
-An independent check of the connectors found it on real processes, and `lab/bugs/connectors/gbfs_correction_counts_as_jump.py` shows it.
+An independent check of the connectors found it on real processes, and `adb4a9b2:lab/bugs/connectors/gbfs_correction_counts_as_jump.py` shows it.
 
 **Cause.** The model kept the replaced push, and took the correction for a second reading.
 

@@ -1,6 +1,6 @@
 # A flaw in a registered station's description stops its counts, so an empty station goes on matching
 
-An independent check found it on real processes, and `lab/bugs/connectors/gbfs_flawed_entry_stops_counts.py` shows it. The cause comes from reading the code.
+An independent check found it on real processes, and `adb4a9b2:lab/bugs/connectors/gbfs_flawed_entry_stops_counts.py` shows it. The cause comes from reading the code.
 
 **Promise:** P112 (each usable count is saved).
 

@@ -1,6 +1,6 @@
 # A station that one copy of station_information lacks gets no readings until that copy's ttl runs out, which may take a day
 
-An independent check found it on real processes, and `lab/bugs/inputs/gbfs-gap-in-information.py` shows it. The cause comes from reading the code.
+An independent check found it on real processes, and `adb4a9b2:lab/bugs/inputs/gbfs-gap-in-information.py` shows it. The cause comes from reading the code.
 
 **Page:** docs/sensors/gbfs.md says that the gateway "keeps sending" each station's count, that a station which leaves the feed is not removed "since the feed may only be incomplete", and that station_information is fetched "when a new station appears".
 

@@ -1,6 +1,6 @@
 # After a copy of station_status lacks a station, it keeps a count or a closure that the feed no longer states
 
-An independent check found it on real processes, and `lab/bugs/connectors/gbfs_incomplete_copy_keeps_wrong_count.py` shows it. The cause comes from reading the code.
+An independent check found it on real processes, and `adb4a9b2:lab/bugs/connectors/gbfs_incomplete_copy_keeps_wrong_count.py` shows it. The cause comes from reading the code.
 
 **Promise:** P112. docs/sensors/gbfs.md expects incomplete copies.
 

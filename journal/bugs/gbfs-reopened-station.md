@@ -1,6 +1,6 @@
 # A station that reopens is still rejected with probability 0, if its last report is over five minutes older than the closure
 
-An independent check found it on real processes, and `lab/bugs/inputs/gbfs-reopened-station.py` shows it. The cause comes from reading the code.
+An independent check found it on real processes, and `adb4a9b2:lab/bugs/inputs/gbfs-reopened-station.py` shows it. The cause comes from reading the code.
 
 **Page:** docs/sensors/gbfs.md: only a station whose is_renting or is_installed is false is out of service. The page also allows for systems that "report only when a bike comes or goes", and no bike leaves a closed station.
 

@@ -1,6 +1,6 @@
 # The feed gateway ignores a Retry-After that is a date
 
-An independent check found it on real processes, and `lab/bugs/inputs/gbfs-retry-after-date.py` shows it. The cause comes from reading the code.
+An independent check found it on real processes, and `adb4a9b2:lab/bugs/inputs/gbfs-retry-after-date.py` shows it. The cause comes from reading the code.
 
 **Page:** docs/sensors/gbfs.md: after a failure it tries again "when the publisher's Retry-After says". RFC 9110 allows seconds or a date.
 

@@ -1,6 +1,6 @@
 # If last_updated stands still while the stations go on reporting, every station is unchecked and the log is silent
 
-An independent check found it on real processes, and `lab/bugs/inputs/gbfs-stuck-last-updated.py` shows it. The cause comes from reading the code.
+An independent check found it on real processes, and `adb4a9b2:lab/bugs/inputs/gbfs-stuck-last-updated.py` shows it. The cause comes from reading the code.
 
 **Page:** docs/sensors/gbfs.md: "A count is dated by its station's last_reported". If all stations are unchecked, the page says to read the gateway's log.
 

@@ -1,6 +1,6 @@
 # Two feeds that start together get past the guard on clashing ids, and stations then show another system's counts
 
-An independent check found it on real processes, and `lab/bugs/connectors/gbfs_two_feeds_share_ids.py` shows it. The cause comes from reading the code.
+An independent check found it on real processes, and `adb4a9b2:lab/bugs/connectors/gbfs_two_feeds_share_ids.py` shows it. The cause comes from reading the code.
 
 **Promise:** P22, P112, and docs/sensors/gbfs.md: a station is left out if its id is that of another gateway's sensor over 50 m away.
 

@@ -1,6 +1,6 @@
 # Two wrong clocks stopped a quiet feed
 
-**Found by** an independent check of the fixes to the connectors: `lab/bugs/connectors/gbfs_two_wrong_clocks_stop_feed.py`. No release had it.
+**Found by** an independent check of the fixes to the connectors: `adb4a9b2:lab/bugs/connectors/gbfs_two_wrong_clocks_stop_feed.py`. No release had it.
 
 **How it showed.** Two of 50 stations were a day ahead. The whole file was refused, so an empty and a closed station went on matching.
 

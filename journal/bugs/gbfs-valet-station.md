@@ -1,6 +1,6 @@
 # The feed gateway refuses the count of a busy valet station, which the import would allow
 
-An independent check found it on real processes, and `lab/bugs/inputs/gbfs-valet-station.py` shows it. The cause comes from reading the code.
+An independent check found it on real processes, and `adb4a9b2:lab/bugs/inputs/gbfs-valet-station.py` shows it. The cause comes from reading the code.
 
 **Page:** docs/reference/import-formats.md: "A valet station's capacity counts as unknown", since GBFS defines it as unlimited. docs/sensors/gbfs.md offers the import and the gateway as two ways to register the same stations.
 

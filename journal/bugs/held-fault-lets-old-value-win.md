@@ -1,6 +1,6 @@
 # A backlog with a fault in it undid a later "out of service"
 
-**Found** by an independent check of the clients, with `lab/bugs/connectors/bridge_held_fault_lets_old_value_win.py`. No release had this.
+**Found** by an independent check of the clients, with `adb4a9b2:lab/bugs/connectors/bridge_held_fault_lets_old_value_win.py`. No release had this.
 
 **How it showed.** A gauge's last word was "out of service". A backlog of older uplinks then arrived: a value, a fault and a value. The broken gauge became a predicted match.
 

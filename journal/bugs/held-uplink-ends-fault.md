@@ -1,6 +1,6 @@
 # A held-up uplink ended a later fault
 
-**How it showed.** An independent check of the connectors found it, with `lab/bugs/connectors/bridge_held_uplink_ends_fault.py`. A broken gauge matched at 0.99. No release had this.
+**How it showed.** An independent check of the connectors found it, with `adb4a9b2:lab/bugs/connectors/bridge_held_uplink_ends_fault.py`. A broken gauge matched at 0.99. No release had this.
 
 **Cause.** The bridge gives a late uplink an `as_of` to put a later value in doubt. The shard took any earlier value with an `as_of` for a feed's reopening.
 

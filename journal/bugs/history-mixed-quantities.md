@@ -1,6 +1,6 @@
 # A history file with several quantities for each sensor is learnt as one, if the column that tells them apart is called _field or key
 
-An independent check found it on real processes, and `lab/bugs/inputs/history-mixed-quantities.py` shows it. The cause comes from reading the code.
+An independent check found it on real processes, and `adb4a9b2:lab/bugs/inputs/history-mixed-quantities.py` shows it. The cause comes from reading the code.
 
 **Page:** docs/reference/import-formats.md: a column such as `parameter` that differs within a kind needs --where or --ignore-column. "What an import cannot detect" does not list this case.
 

@@ -1,6 +1,6 @@
 # With no recovery, an incomplete count has moved sensors twice, and is higher than the number of sensors
 
-An independent check found it on real processes, and `lab/bugs/recovery/incomplete_count_has_sensors_twice.py` shows it.
+An independent check found it on real processes, and `adb4a9b2:lab/bugs/recovery/incomplete_count_has_sensors_twice.py` shows it.
 
 **Promise:** P15 (docs/reference/guarantees.md lets a count include sensors that have left a shard only during a forced recovery).
 

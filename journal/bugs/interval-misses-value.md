@@ -1,6 +1,6 @@
 # The 90% interval can leave out most of the forecast, by the server's own account
 
-An independent check found it on real processes, and `lab/bugs/searches/interval_misses_value.py` shows it.
+An independent check found it on real processes, and `adb4a9b2:lab/bugs/searches/interval_misses_value.py` shows it.
 
 **Promise:** P120 (docs/reference/search-api.md: `low` and `high` are a 90% interval; openapi.yaml, `Estimate.coverage`: "The least chance that the value is from low to high").
 

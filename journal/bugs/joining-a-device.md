@@ -1,6 +1,6 @@
 # A device forgot the past hour of a sensor that joined it
 
-**Who found it.** An independent check of 0.3.0, with `lab/bugs/budget/joining_a_device_forgets_the_hour.py`.
+**Who found it.** An independent check of 0.3.0, with `adb4a9b2:lab/bugs/budget/joining_a_device_forgets_the_hour.py`.
 
 **How it showed.** A station's one sensor was read three times, and then declared with 29 others as one device. The station had 32 contacts in a minute.
 

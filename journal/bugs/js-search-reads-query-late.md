@@ -1,6 +1,6 @@
 # The JavaScript client answered for another place
 
-**How it showed.** An independent check of the clients found it (`lab/bugs/clients/js_search_reads_query_late.py`). An app changed one query object between three calls of `search`, and got three complete answers for the last city.
+**How it showed.** An independent check of the clients found it (`adb4a9b2:lab/bugs/clients/js_search_reads_query_late.py`). An app changed one query object between three calls of `search`, and got three complete answers for the last city.
 
 **Cause.** The path was made from the caller's object at each try, which is after the first `await`. Later pages and `Delivery` read it later still.
 

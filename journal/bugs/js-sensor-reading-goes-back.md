@@ -1,6 +1,6 @@
 # A look-up in the JavaScript client took `seq` back
 
-**How it showed.** An independent check of the clients found it (`lab/bugs/clients/js_sensor_reading_goes_back.py`). A delayed `sensor(id)` showed reading 1 after a search had shown 2, and the other way round.
+**How it showed.** An independent check of the clients found it (`adb4a9b2:lab/bugs/clients/js_sensor_reading_goes_back.py`). A delayed `sensor(id)` showed reading 1 after a search had shown 2, and the other way round.
 
 **Cause.** `sensor` was written as a look-up of the registration, and its type did not name `reading`. The server sends one all the same, and it bypassed `Delivery`.
 

@@ -1,6 +1,6 @@
 # A lost shard held up pushes everywhere
 
-**Found by** an independent check of the operator's tools, with `lab/bugs/operating/loss_blocks_pushes_elsewhere.py`.
+**Found by** an independent check of the operator's tools, with `adb4a9b2:lab/bugs/operating/loss_blocks_pushes_elsewhere.py`.
 
 **How it showed.** A push request with one unknown id got a 503 after 30 s, and a stream stopped behind it, until the loss was restored.
 

@@ -1,6 +1,6 @@
 # After fast clocks were put right, a push that followed a read was dropped
 
-**Found by** an independent check of requests' records, with `lab/bugs/writes/mended_clocks_drop_push_after_read.py`.
+**Found by** an independent check of requests' records, with `adb4a9b2:lab/bugs/writes/mended_clocks_drop_push_after_read.py`.
 
 **How it showed.** Three clocks were set back by 4 s to the true time. A dock was verified, and then pushed 0. The push was acknowledged, and the dock stayed a match.
 

@@ -1,6 +1,6 @@
 # A minority of wrong clocks won
 
-**How it showed.** An independent check of replication found it on real servers, with `lab/bugs/replication/minority_of_clocks_wins.py`.
+**How it showed.** An independent check of replication found it on real servers, with `adb4a9b2:lab/bugs/replication/minority_of_clocks_wins.py`.
 Three of seven servers were 120 s behind. Some servers kept that time for good, refused true pushes and gave ages that were too young.
 
 **Cause.** A server asked four others, and kept to them. Three wrong clocks were a majority of those five in a cluster of any size.

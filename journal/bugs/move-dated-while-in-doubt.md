@@ -1,6 +1,6 @@
 # A move just after a step of the clock was dated 5 s ahead
 
-**Found** by an independent check of requests' records, with `lab/bugs/writes/move_dated_while_in_doubt.py`.
+**Found** by an independent check of requests' records, with `adb4a9b2:lab/bugs/writes/move_dated_while_in_doubt.py`.
 
 **How it showed.** One server of three had its clock stepped back by 0.1 s. The docks that it moved in the next moment lost their next push, which was acknowledged, and stayed verified against it.
 

@@ -1,6 +1,6 @@
 # An unreadable time counted as now
 
-**Found by** an independent check of the connectors: `lab/bugs/inputs/mqtt-offset-without-colon.py`.
+**Found by** an independent check of the connectors: `adb4a9b2:lab/bugs/inputs/mqtt-offset-without-colon.py`.
 
 **How it showed.** A stored reading whose time ended in +0100 replaced a new one.
 

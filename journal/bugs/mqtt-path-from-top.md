@@ -1,6 +1,6 @@
 # A path from the top of a LoRaWAN message works only if it leads into the payload
 
-An independent check found it on real processes, and `lab/bugs/inputs/mqtt-path-from-top.py` shows it. The cause comes from reading the code.
+An independent check found it on real processes, and `adb4a9b2:lab/bugs/inputs/mqtt-path-from-top.py` shows it. The cause comes from reading the code.
 
 **Page:** docs/sensors/mqtt.md: "With the LoRaWAN formats, you may also write a path from the top of the message".
 

@@ -2,7 +2,7 @@
 
 **Found by** an independent check of replication.
 
-**How it showed.** A survivor was copied after the lost servers had been removed. New servers took their names. On that copy it later served alone, and its history won. `lab/bugs/replication/old_copy_ignores_readded_seeds.py` shows it.
+**How it showed.** A survivor was copied after the lost servers had been removed. New servers took their names. On that copy it later served alone, and its history won. `adb4a9b2:lab/bugs/replication/old_copy_ignores_readded_seeds.py` shows it.
 
 **Cause.** A seed that the folder knew as removed was neither waited for nor believed.
 

@@ -1,6 +1,6 @@
 # An older push came back after a removal
 
-**How it showed.** An independent check of the clients' record found it on real servers, with `lab/bugs/record/older_push_returns_after_reregistering.py`.
+**How it showed.** An independent check of the clients' record found it on real servers, with `adb4a9b2:lab/bugs/record/older_push_returns_after_reregistering.py`.
 A dock pushed 12 and then 0, and was removed and registered again. A repeat of the 12 was shown under a higher `seq`.
 
 **Cause.** A tombstone kept nothing of the order.

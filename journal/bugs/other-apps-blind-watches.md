@@ -1,6 +1,6 @@
 # Other apps' watches blinded the first app's
 
-**Found by** an independent check of 0.3.0 on real servers: `lab/bugs/limits/other_apps_blind_watches.py`.
+**Found by** an independent check of 0.3.0 on real servers: `adb4a9b2:lab/bugs/limits/other_apps_blind_watches.py`.
 
 **How it showed.** Two more apps opened watches, and all 50 of the first app's went blind for good.
 

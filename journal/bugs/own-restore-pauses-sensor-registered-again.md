@@ -1,6 +1,6 @@
 # A cluster's own backup paused a sensor that had been registered again
 
-**Found by** an independent check of restores, with `lab/bugs/operating/own_restore_pauses_sensor_registered_again.py`. No release had it.
+**Found by** an independent check of restores, with `adb4a9b2:lab/bugs/operating/own_restore_pauses_sensor_registered_again.py`. No release had it.
 
 **How it showed.** An id was imported before a takeover, and later removed and registered again. The cluster's own backup gave it the old sensor's name, budget, pause and mark.
 

@@ -1,6 +1,6 @@
 # Gauges at 2 m were expected at 330 m
 
-**Found by** an independent check of labels: `lab/bugs/labels/partial_flood_expects_wild_levels.py`.
+**Found by** an independent check of labels: `adb4a9b2:lab/bugs/labels/partial_flood_expects_wild_levels.py`.
 
 **How it showed.** Thirty gauges pushed within a second of each other, and half had risen from 1 m to 2 m. After 95 s, about 17 were predicted to be over 3 m, in 13 of 30 fleets.
 

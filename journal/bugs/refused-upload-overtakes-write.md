@@ -1,6 +1,6 @@
 # A refused model left its ticket
 
-**Found by** an independent check of writes, with `lab/bugs/writes/refused_upload_overtakes_write.py`.
+**Found by** an independent check of writes, with `adb4a9b2:lab/bugs/writes/refused_upload_overtakes_write.py`.
 
 **How it showed.** An upload got a 400. A good write with an earlier ticket was then refused as overtaken.
 

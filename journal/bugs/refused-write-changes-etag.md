@@ -1,6 +1,6 @@
 # A refused write changed its sensor's ETag
 
-**Found by** an independent check of writes, with `lab/bugs/writes/refused_write_changes_etag.py`.
+**Found by** an independent check of writes, with `adb4a9b2:lab/bugs/writes/refused_write_changes_etag.py`.
 
 **How it showed.** About 35 s after a 409, the version rose, and a right `If-Match` got a 412.
 

@@ -1,6 +1,6 @@
 # A removed history made its correction count for nothing
 
-**Found by** an independent check of the fixes, with `lab/bugs/recovery/removed_history_blocks_corrected_one.py`.
+**Found by** an independent check of the fixes, with `adb4a9b2:lab/bugs/recovery/removed_history_blocks_corrected_one.py`.
 
 **How it showed.** A dock with a wrong history was removed and registered again. The import of the corrected history, with the same times, succeeded, and the dock stayed unchecked.
 
@@ -10,7 +10,7 @@
 
 **Test.** `ReadingOrderTest.aHistoryThatWasRemovedWithItsSensorGivesWayToACorrectedOne`.
 
-**Without a removal.** Another check imported a file again in the right unit, and the gauges stayed on the wrong value (`lab/bugs/labels/corrected_history_keeps_wrong_value.py`). So the rule is now wider: a history replaces one with the same end and another value, readings and all.
+**Without a removal.** Another check imported a file again in the right unit, and the gauges stayed on the wrong value (`adb4a9b2:lab/bugs/labels/corrected_history_keeps_wrong_value.py`). So the rule is now wider: a history replaces one with the same end and another value, readings and all.
 `ReadingOrderTest.aHistoryGivesWayToItsCorrectionButALaterPushDoesNot` holds that.
 
 ## A push from before the removed history's end

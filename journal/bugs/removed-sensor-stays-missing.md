@@ -1,6 +1,6 @@
 # A recovery named removed sensors as missing
 
-**Found by** an independent check of the operator's tools, with `lab/bugs/operating/removed_sensor_stays_missing.py`.
+**Found by** an independent check of the operator's tools, with `adb4a9b2:lab/bugs/operating/removed_sensor_stays_missing.py`.
 
 **How it showed.** `restore` exited with 1, and advised importing sensors that had been removed before the backup.
 

@@ -6,6 +6,6 @@
 
 **Fix.** [No write takes a secret that has ended](../ended-secrets.md), under any name.
 
-**Test.** `ReplacementTest`, `EndedSecretsTest`, and `lab/bugs/recovery/renewed_secret_returns_from_older_backup.py`.
+**Test.** `ReplacementTest`, `EndedSecretsTest`, and `adb4a9b2:lab/bugs/recovery/renewed_secret_returns_from_older_backup.py`.
 
 **Cost.** A cluster takes 50,000 secrets in its life.

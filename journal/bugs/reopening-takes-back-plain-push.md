@@ -1,6 +1,6 @@
 # A reopening replaces a later count that arrived after the closure
 
-An independent check of the connectors found it on real processes, and `lab/bugs/connectors/reopening_takes_back_plain_push.py` shows it.
+An independent check of the connectors found it on real processes, and `adb4a9b2:lab/bugs/connectors/reopening_takes_back_plain_push.py` shows it.
 
 **Cause.** A value from before an "out of service" was dropped with no trace.
 

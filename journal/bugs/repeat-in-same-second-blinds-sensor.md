@@ -1,6 +1,6 @@
 # Repeating a push in whole seconds left its sensor unchecked
 
-**How it showed.** An independent check of the order of readings found it on a real server, with `lab/bugs/writes/repeat_in_same_second_blinds_sensor.py`.
+**How it showed.** An independent check of the order of readings found it on a real server, with `adb4a9b2:lab/bugs/writes/repeat_in_same_second_blinds_sensor.py`.
 A dock pushed 0 at 12:00:00.000 and 12 at 12:00:00.400. When both were sent again, it turned unchecked.
 
 **Cause.** [An earlier fix](whole-second-push-dropped.md) lets a push in whole seconds dispute a finer one from that second. Nothing recorded that it had been taken before.

@@ -1,6 +1,6 @@
 # Writes under a replaced token were saved late
 
-**Found by** an independent check of 0.3.0 on real servers: `lab/bugs/recovery/replaced_token_saves_late.py`.
+**Found by** an independent check of 0.3.0 on real servers: `adb4a9b2:lab/bugs/recovery/replaced_token_saves_late.py`.
 
 **How it showed.** Two of five disks stalled. About 30 removals under the old token were saved after `replace-token` had reported success.
 

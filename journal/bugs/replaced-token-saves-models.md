@@ -1,6 +1,6 @@
 # Models that were sent under a replaced token are saved after the replacement got its 200, if their server was paused
 
-An independent check found it on real processes, and `lab/bugs/recovery/replaced_token_saves_models.py` shows it. The cause comes from reading the code.
+An independent check found it on real processes, and `adb4a9b2:lab/bugs/recovery/replaced_token_saves_models.py` shows it. The cause comes from reading the code.
 
 **Promise:** P82 (docs/reference/limits.md: "once the replacement is acknowledged the old one saves nothing more on any server").
 

@@ -2,7 +2,7 @@
 
 **Found by** an independent check of recovery.
 
-**How it showed.** A server that had missed the token's replacement was recovered with the old one, while cut off. The majority then set its data aside, and a revoked key worked again. `lab/bugs/recovery/replaced_token_takes_cluster.py` shows it.
+**How it showed.** A server that had missed the token's replacement was recovered with the old one, while cut off. The majority then set its data aside, and a revoked key worked again. `adb4a9b2:lab/bugs/recovery/replaced_token_takes_cluster.py` shows it.
 
 **Cause.** Servers obeyed a write-off without knowing what it rested on.
 

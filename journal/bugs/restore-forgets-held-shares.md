@@ -1,6 +1,6 @@
 # A restore forgot the shares that a device had spent
 
-**Who found it.** An independent check of 0.3.0, with `lab/bugs/operating/restore_forgets_held_shares.py`.
+**Who found it.** An independent check of 0.3.0, with `adb4a9b2:lab/bugs/operating/restore_forgets_held_shares.py`.
 
 **How it showed.** Thirty sensors of one device were read and removed. After a restore into a new cluster, another sensor got all 30, and made the 31st contact within five minutes.
 

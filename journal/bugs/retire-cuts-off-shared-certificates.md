@@ -1,6 +1,6 @@
 # `credentials retire` cut off machines on shared certificates
 
-**Found by** an independent check of the operator's tools, with `lab/bugs/recovery/retire_cuts_off_shared_certificates.py`.
+**Found by** an independent check of the operator's tools, with `adb4a9b2:lab/bugs/recovery/retire_cuts_off_shared_certificates.py`.
 
 **How it showed.** It exited with 0, and no sensor was read afterwards.
 

@@ -1,6 +1,6 @@
 # A stored sample disputed the push of which it was a rounded copy
 
-**Found by** an independent check of the connectors, with `lab/bugs/connectors/rounded_copy_blinds_sensor.py`.
+**Found by** an independent check of the connectors, with `adb4a9b2:lab/bugs/connectors/rounded_copy_blinds_sensor.py`.
 
 **How it showed.** A gauge pushed 1.234 m, and answered a read with 1.23 m and the same time. It turned unchecked.
 

@@ -1,6 +1,6 @@
 # A route of over 128 points gets incomplete answers from a healthy server, while sensors move out of it
 
-An independent check found it on real processes, and `lab/bugs/searches/route_incomplete_beside_moves.py` shows it.
+An independent check found it on real processes, and `adb4a9b2:lab/bugs/searches/route_incomplete_beside_moves.py` shows it.
 
 **Promise:** P28 and P119 (docs/reference/guarantees.md, "When the answer is still complete": a sensor that moves during the search leaves it complete, and the table of incomplete answers has no such case).
 

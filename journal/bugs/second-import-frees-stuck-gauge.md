@@ -1,6 +1,6 @@
 # A stuck gauge was trusted again after an import of its last few days
 
-**Found by** an independent check of labels: `lab/bugs/labels/second_import_frees_stuck_gauge.py`.
+**Found by** an independent check of labels: `adb4a9b2:lab/bugs/labels/second_import_frees_stuck_gauge.py`.
 
 **How it showed.** A gauge's history showed it stuck for a week. After an import of only the last three days, it was a predicted match at 0.9998.
 

@@ -1,6 +1,6 @@
 # `seq` fell after a second restore, with true clocks
 
-**Found by** an independent check of the operator's tools, with `lab/bugs/operating/seq_falls_after_second_restore.py`.
+**Found by** an independent check of the operator's tools, with `adb4a9b2:lab/bugs/operating/seq_falls_after_second_restore.py`.
 
 **How it showed.** A restored cluster resumed 40 gateways one at a time, and was lost. The next cluster to restore that backup gave a `seq` that was 600 million lower.
 

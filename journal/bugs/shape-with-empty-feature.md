@@ -1,6 +1,6 @@
 # One empty feature made a whole layer unusable as an area
 
-**How it showed.** An independent check of inputs found it (`lab/bugs/inputs/shape-with-empty-feature.py`). GDAL writes `"coordinates": []` for an empty geometry, and the search got a 400.
+**How it showed.** An independent check of inputs found it (`adb4a9b2:lab/bugs/inputs/shape-with-empty-feature.py`). GDAL writes `"coordinates": []` for an empty geometry, and the search got a 400.
 
 **Cause.** `GeoJsonReader` refused an empty list at any depth.
 

@@ -1,6 +1,6 @@
 # Siblings were dated by one server's wrong clock
 
-**Found by** an independent check of the fixes to the connectors: `lab/bugs/connectors/sibling_dated_by_wrong_server_clock.py`. No release had it.
+**Found by** an independent check of the fixes to the connectors: `adb4a9b2:lab/bugs/connectors/sibling_dated_by_wrong_server_clock.py`. No release had it.
 
 **How it showed.** With one server of three an hour behind, a fresh value that was pushed through it was an hour old.
 

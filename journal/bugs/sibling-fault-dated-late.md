@@ -1,6 +1,6 @@
 # A stored fault undid a sibling's push of 1.5 s later
 
-**How it showed.** An independent check of the connectors found it, with `lab/bugs/connectors/sibling_fault_dated_late.py`. No release had this.
+**How it showed.** An independent check of the connectors found it, with `adb4a9b2:lab/bugs/connectors/sibling_fault_dated_late.py`. No release had this.
 
 **Cause.** [The allowance for a rounded age](sibling-ignores-fault-with-age.md) was added to exact times too.
 

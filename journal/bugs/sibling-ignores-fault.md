@@ -1,6 +1,6 @@
 # A shared device's fault missed its other sensors
 
-**Found by** an independent check of the connectors: `lab/bugs/connectors/sibling_ignores_fault.py`.
+**Found by** an independent check of the connectors: `adb4a9b2:lab/bugs/connectors/sibling_ignores_fault.py`.
 
 **How it showed.** The air monitor of a faulty post matched at 0.999.
 

@@ -1,6 +1,6 @@
 # A stored fault undid a sibling's later push
 
-**Found by** an independent check of the clients and connectors: `lab/bugs/connectors/sibling_old_fault_undoes_push.py`.
+**Found by** an independent check of the clients and connectors: `adb4a9b2:lab/bugs/connectors/sibling_old_fault_undoes_push.py`.
 
 **How it showed.** A monitor got probability 0 from a fault of ten minutes before.
 

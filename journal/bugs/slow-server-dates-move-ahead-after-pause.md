@@ -1,6 +1,6 @@
 # A slow server dated a move ahead of every clock after the others had paused
 
-**Found by** an independent check of requests' records, with `lab/bugs/writes/slow_server_dates_move_ahead_after_pause.py`.
+**Found by** an independent check of requests' records, with `adb4a9b2:lab/bugs/writes/slow_server_dates_move_ahead_after_pause.py`.
 
 **How it showed.** One server of three was 1.5 s behind, and the others paused for 0.4 s. A push just after a move through the slow one was acknowledged and dropped.
 

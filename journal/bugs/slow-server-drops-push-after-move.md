@@ -1,6 +1,6 @@
 # A push just after a move was lost if one server's clock was a little off
 
-**How it showed.** An independent check of requests' records found it on real servers, with `lab/bugs/recovery/slow_server_drops_push_after_move.py`.
+**How it showed.** An independent check of requests' records found it on real servers, with `adb4a9b2:lab/bugs/recovery/slow_server_drops_push_after_move.py`.
 One server of three was 1.5 s behind. A push through it, 0.3 s after its sensor had moved, was acknowledged and dropped.
 
 **Cause.** A push is dated no later than its arrival, and a move by the server that takes it. Clocks within 2 s count as one time, so nothing corrected either, and the push seemed to be from the former place.

@@ -1,6 +1,6 @@
 # A step back of 3 s in a lone server's clock throws away the acknowledged pushes of sensors that cannot be read, and repeating those pushes does not bring them back
 
-An independent check found it on real processes, and `lab/bugs/writes/small_step_blinds_pushed_sensors.py` shows it. The cause comes from reading the code.
+An independent check found it on real processes, and `adb4a9b2:lab/bugs/writes/small_step_blinds_pushed_sensors.py` shows it. The cause comes from reading the code.
 
 **Promise:** P108 (an acknowledged push survives, is safe to repeat, and labels follow it) and P25.
 

@@ -1,6 +1,6 @@
 # After a small step back, a dock matched against its later push
 
-**How it showed.** An independent check of the order of readings found it on a real server, with `lab/bugs/writes/small_step_keeps_outdated_push.py`.
+**How it showed.** An independent check of the order of readings found it on a real server, with `adb4a9b2:lab/bugs/writes/small_step_keeps_outdated_push.py`.
 A source shared the server's clock, which was put back by 4 s between a push of 12 and one of 0. The 0 was acknowledged and dropped, and the dock stayed a sure match.
 
 **Cause.** [An earlier fix](small-step-blinds-pushed-sensors.md) lets pushes keep their dates through a step of up to 5 s. The second push stated the earlier time.

@@ -1,6 +1,6 @@
 # A spare with sensors of its own read the live cluster's
 
-**Who found it.** An independent check of 0.3.0, with `lab/bugs/operating/spare_reads_after_second_restore.py`.
+**Who found it.** An independent check of 0.3.0, with `adb4a9b2:lab/bugs/operating/spare_reads_after_second_restore.py`.
 
 **How it showed.** A second restore without `--old-cluster-stopped` left a gateway running, and the spare read its sensor after 260 s.
 

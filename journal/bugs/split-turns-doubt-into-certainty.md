@@ -1,6 +1,6 @@
 # A split, a compaction or a restart turned doubt into certainty
 
-**Found by** an independent check of labels: `lab/bugs/labels/split_turns_doubt_into_certainty.py`.
+**Found by** an independent check of labels: `adb4a9b2:lab/bugs/labels/split_turns_doubt_into_certainty.py`.
 
 **How it showed.** With no new reading, a split took 100 gauges from unchecked at 0.61 to matches at 0.9998.
 

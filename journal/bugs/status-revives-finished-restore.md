@@ -1,6 +1,6 @@
 # `status` advised repeating a restore that had finished
 
-**Found by** an independent check of the operator's tools, with `lab/bugs/recovery/status_revives_finished_restore.py`.
+**Found by** an independent check of the operator's tools, with `adb4a9b2:lab/bugs/recovery/status_revives_finished_restore.py`.
 
 **How it showed.** After a power cut just after a restore, `status` said "A restore has not finished".
 

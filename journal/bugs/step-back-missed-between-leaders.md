@@ -1,6 +1,6 @@
 # A step back was missed while a shard had no leader
 
-**How it showed.** An independent check of clocks found it on real servers, with `lab/bugs/recovery/step_back_missed_between_leaders.py`.
+**How it showed.** An independent check of clocks found it on real servers, with `adb4a9b2:lab/bugs/recovery/step_back_missed_between_leaders.py`.
 Two servers were paused around the step, and one shard kept ages that were 120 s too young.
 
 **Cause.** Only the leader's memory held the time before the step.

@@ -1,6 +1,6 @@
 # A stored sample was read again at once
 
-**Who found it.** An independent check of 0.3.0, with `lab/bugs/writes/stored_sample_read_twice.py`.
+**Who found it.** An independent check of 0.3.0, with `adb4a9b2:lab/bugs/writes/stored_sample_read_twice.py`.
 
 **How it showed.** A dock that answered with a minute-old sample was read two or three times in a second.
 

@@ -1,6 +1,6 @@
 # A stuck gauge was trusted after a pause
 
-**Found by** an independent check of labels: `lab/bugs/labels/stuck_gauge_trusted_after_gap.py`.
+**Found by** an independent check of labels: `adb4a9b2:lab/bugs/labels/stuck_gauge_trusted_after_gap.py`.
 
 **How it showed.** A stuck gauge was silent for two hours and then repeated its value. It became a match at 0.9999.
 

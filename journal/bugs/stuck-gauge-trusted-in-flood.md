@@ -1,6 +1,6 @@
 # A stuck gauge was trusted once its neighbours flooded
 
-**Found by** an independent check of labels: `lab/bugs/labels/stuck_gauge_trusted_in_flood.py`.
+**Found by** an independent check of labels: `adb4a9b2:lab/bugs/labels/stuck_gauge_trusted_in_flood.py`.
 
 **How it showed.** A gauge had read 1.05 m for three days. Its neighbours rose, it said 1.05 m again, and it verified as low water.
 

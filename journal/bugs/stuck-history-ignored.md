@@ -1,6 +1,6 @@
 # A history that showed a gauge stuck was ignored
 
-**Found by** an independent check of labels: `lab/bugs/labels/stuck_history_ignored.py`.
+**Found by** an independent check of labels: `adb4a9b2:lab/bugs/labels/stuck_history_ignored.py`.
 
 **How it showed.** A gauge pushed 1.05 m four times. Its history, which ended in a week at 1.05 m, was then imported, and it stayed a match at 0.9997.
 

@@ -1,6 +1,6 @@
 # Versions fell when a spare that had tested a backup took over
 
-**Found by** an independent check of the fixes, with `lab/bugs/operating/tested_spare_lowers_versions.py`.
+**Found by** an independent check of the fixes, with `adb4a9b2:lab/bugs/operating/tested_spare_lowers_versions.py`.
 
 **How it showed.** A spare tested a backup, another cluster restored it later and was lost, and the spare took over. `version` fell by millions.
 

@@ -1,6 +1,6 @@
 # `top` in a box was out of order while readings arrived
 
-**Found by** an independent check of 0.3.0 on real servers: `lab/bugs/searches/top_in_box_out_of_order.py`.
+**Found by** an independent check of 0.3.0 on real servers: `adb4a9b2:lab/bugs/searches/top_in_box_out_of_order.py`.
 
 **How it showed.** Beside pushes, 12 of 348 answers began with a dock at 0.55, ahead of two at 0.995 and in the place of 1,400 more.
 

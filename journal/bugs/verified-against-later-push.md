@@ -1,6 +1,6 @@
 # A dock was verified after it had pushed that it is empty
 
-**How it showed.** An independent check of writes found it on real servers, with `lab/bugs/writes/verified_against_later_push.py`.
+**How it showed.** An independent check of writes found it on real servers, with `adb4a9b2:lab/bugs/writes/verified_against_later_push.py`.
 A reply of 12 took 1.5 s. A push of 0 was acknowledged meanwhile, and the dock then became a verified match.
 
 **Cause.** Only an arriving push ended a verification, so the result depended on which came first.

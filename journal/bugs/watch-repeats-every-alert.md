@@ -1,6 +1,6 @@
 # Our clients raised every alert again after a blind spell
 
-**How it showed.** An independent check of the clients found it (`lab/bugs/clients/watch_repeats_every_alert.py`).
+**How it showed.** An independent check of the clients found it (`adb4a9b2:lab/bugs/clients/watch_repeats_every_alert.py`).
 
 **Cause.** A client that starts again on a blind server keeps its own rows. The server compares with its incomplete snapshot, so when it sees again it sends every sensor of the missing area, and the clients passed that on whole.
 

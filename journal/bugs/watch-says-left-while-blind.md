@@ -1,6 +1,6 @@
 # A blind watch says that sensors have left, though they only moved within its area
 
-An independent check found it on real processes, and `lab/bugs/clients/watch_says_left_while_blind.py` shows it.
+An independent check found it on real processes, and `adb4a9b2:lab/bugs/clients/watch_says_left_while_blind.py` shows it.
 
 **Promise:** P101 (it "does not say that those sensors left").
 

@@ -1,6 +1,6 @@
 # A flood over a whole country left sparse gauges rejected
 
-**Found by** an independent check of labels: `lab/bugs/labels/wide_flood_rejects_sparse_gauges.py`. [The bound on a district's width](flood-spreads-to-far-city.md) caused it.
+**Found by** an independent check of labels: `adb4a9b2:lab/bugs/labels/wide_flood_rejects_sparse_gauges.py`. [The bound on a district's width](flood-spreads-to-far-city.md) caused it.
 
 **How it showed.** Sixty gauges over 650 km all rose, and half had pushed since. About a fifth of the rest were rejected. On 0.3.0 none was.
 

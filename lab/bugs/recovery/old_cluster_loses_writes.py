@@ -2,7 +2,7 @@
 """After a recovery from a minority, the lost servers boot while the survivor is away. They answer wrongly, and lose
 writes.
 
-Promises: P2, P4 and P5 (the brief). docs/known-issues.md admits the first two, but not the falling `seq`.
+Promises: P2, P4 and P5. docs/known-issues.md admits the first two, but not the falling `seq`.
 
 Steps: lose three of four servers, and recover on s1. Save a sensor, and push that a dock is empty. Pause s1, and
 start the others.

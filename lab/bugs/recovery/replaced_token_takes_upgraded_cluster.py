@@ -8,7 +8,7 @@ Steps: three servers are upgraded from 0.3.0 (OLD_HARBINGER). While s3 is dead t
 finalizes, revokes a key and saves a sensor. s3 starts while it cannot reach s1 and s2 (paused here). Somebody runs
 `servers recover --lost s1,s2` there with the old token. s1 and s2 then come back.
 
-Expected: s1 and s2 keep their data and token, as in replaced_token_takes_cluster.py.
+Expected: s1 and s2 keep their data and token.
 Got: both set their data aside. The sensor is lost, the revoked key works again, and the real token gets a 401.
 
 Cause: Histories.isUnlistedRecovery asks only whether the token has changed since the first fork, which finalizing
