@@ -80,7 +80,7 @@ public final class Bugs {
 
     /** The last shard that an area touches is left out. */
     public static final class SkippedShard {
-        @Replaces(call = "Cells$Footprint.touches", in = "index.search.Coordinator")
+        @Replaces(call = "Cells$Footprint.touches", in = "index.search.QueryShards")
         public static boolean touches(Cells.Footprint footprint, long fromCell, long toCell) {
             return toCell <= footprint.lastCell() && footprint.touches(fromCell, toCell);
         }
