@@ -18,7 +18,7 @@ The cure has two parts, and `QuickMovesTest` has a case that fails without each:
 2. If the merged shard is split again before it answers, the arrival leaves with the upper half, and nothing names the move. So a shard that
    has grown also notes the departure of a move within itself.
 
-`Round.isTorn` is probably redundant now. It was left in, and that was not tested.
+`Round.isTorn` is probably redundant now. It was left in, and that was not tested. It was [tested and deleted later](structure-before-0.5.0.md#the-guard-for-torn-rounds).
 
 Staging this through the network failed in four tries. A server without the middle shard hands the whole query on. One that holds the donor
 either gave an incomplete answer when its links were cut, or answered before the move when they were slow. Making the two parts by hand took minutes.
