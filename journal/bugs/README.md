@@ -46,6 +46,7 @@ Many of these are partly fixed, and the end of each file says what is left. They
 - [A flood of connections got others' new connections closed unread](flood-evicts-newcomers.md)
 - [Removed ids filled the heap](removed-sensors-heap.md)
 - [A healthy cluster gave incomplete answers while many sensors moved](count-incomplete-beside-moves.md)
+- [A watch says that it skipped a change, though it skipped none](watch-says-skipped-needlessly.md)
 - [With no fault, a client that reads a listing steadily has its connection reset, a fifth of a second into the reply](steady-reader-is-reset.md)
 - [A client that read a large `top` steadily at 300 kB/s was reset every time](steady-reader-of-top-is-reset.md)
 

@@ -308,6 +308,34 @@ class BriefChangesTest {
     }
 
     @Test
+    @KnownBug(
+            value = "no number shows where to pick up its trail: journal/bugs/watch-says-skipped-needlessly.md",
+            failsWith = "but found.*skipped")
+    void theFirstReadingAfterAMoveRaisesNoAlarmIfItsTrailIsKept() {
+        start(new TestCluster(5, 3));
+        cluster.await(cluster.registry().put(dock("busy", 51.51)));
+        push(1, 0);
+        cluster.await(cluster.registry().put(dock("d", 51.5005)));
+        Heard watch = new Heard("s2", HERE);
+        cluster.sim.network().isolate(cluster.machine("s2"));
+        cluster.runSeconds(3);
+
+        long startMillis = cluster.sim.nowMillis() - 9_000;
+        cluster.await(cluster.registry()
+                .push(
+                        IntStream.range(0, 9_000)
+                                .mapToObj(n -> PushedReading.of("busy", n % 20, startMillis + n))
+                                .toList(),
+                        ""));
+        takenMillis = cluster.sim.nowMillis() - 100;
+        push(20);
+        cluster.sim.network().heal();
+        cluster.runSeconds(10);
+
+        assertThat(watch.words).contains("yes 20").doesNotContain("skipped");
+    }
+
+    @Test
     void aWatchThatWasBrieflyBlindShowsWhatItMissed() {
         start(new TestCluster(5, 3));
         Heard watch = new Heard("s2", HERE);
