@@ -8,6 +8,7 @@ from checks.rows import FRESH_MS, ROUNDING_MS, check_row
 from checks.scope import MARGIN_M, in_range, scope
 from checks.search import Search, unix_ms
 from checks.service import check_service
+from events import Page
 
 
 def check(search: Search) -> None:
@@ -47,20 +48,21 @@ def check_ranking(search: Search) -> None:
         where,
         rows,
     )
+    for id, meters in still_verified(search, page).items():
+        if len(rows) < search.query["limit"] or meters < max(row["distance_m"] for row in rows) - MARGIN_M:
+            listed = id in [row["id"] for row in rows]
+            search.expect("P17", "top has each nearer sensor that was just verified", listed, where, id, rows)
+
+
+def still_verified(search: Search, page: Page) -> dict[str, float]:
+    """The distance of each match that the search before this one verified, and that has not changed since."""
+    found = {}
     for id, seq, until in search.event.get("known_verified", ()) if page["complete"] else ():
         versions = search.history.sensors.possible(id, until - 10_000, page["t1"])
         last = search.history.last_evidence(id, page["t1"])
         if until > page["t1"] and len(versions) == 1 and versions[0] and last and last.seq == seq:
-            meters = city.meters(search.query["lat"], search.query["lon"], versions[0]["lat"], versions[0]["lon"])
-            if len(rows) < search.query["limit"] or meters < max(row["distance_m"] for row in rows) - MARGIN_M:
-                search.expect(
-                    "P17",
-                    "top has each nearer sensor that was just verified",
-                    id in [row["id"] for row in rows],
-                    where,
-                    id,
-                    rows,
-                )
+            found[id] = city.meters(search.query["lat"], search.query["lon"], versions[0]["lat"], versions[0]["lon"])
+    return found
 
 
 def check_later_time(search: Search) -> None:

@@ -13,6 +13,9 @@ READ_GAP_MS, SAVED_UP = 130_000, 3
 IN_FLIGHT_MS = 5000  # A probe that was charged before a change may leave after it.
 SLACK_MS = 50
 STARVED_MS = 700_000
+DAY_MS = 24 * HOUR_MS
+EARNING_DAY_MS = 87_620_000  # A daily limit is earned over this time.
+AUDIT_GAP_MS = 72 * HOUR_MS  # Of a sensor that nobody asks about.
 
 
 def check(history: History, verdict: Verdict) -> None:
@@ -20,12 +23,15 @@ def check(history: History, verdict: Verdict) -> None:
         check_hour(history, verdict, id, contacts)
         check_bucket(verdict, "P33", "reads keep to their bucket", contacts, READ_GAP_MS)
         check_probes(history, verdict, id, contacts)
+        if limit := city.daily_limit(id):
+            check_day(history, verdict, id, limit, [contact.time for contact in contacts])
     everything = sorted(c for contacts in history.contacts.values() for c in contacts)
     check_rests(history, verdict, everything)
     check_withheld_confirmation(history, verdict, everything)
     check_rates(history, verdict, everything)
     check_starving(history, verdict)
     check_lists(history, verdict)
+    check_looking(history, verdict)
 
 
 def check_hour(history: History, verdict: Verdict, id: str, contacts: list[Contact]) -> None:
@@ -56,6 +62,27 @@ def check_hour(history: History, verdict: Verdict, id: str, contacts: list[Conta
                 verdict.expect("P32", "a sensor keeps to its own reads_per_hour", True)
 
 
+def check_day(history: History, verdict: Verdict, id: str, limit: int, times: list[int]) -> None:
+    """A run is far shorter than a day, so only the even spread shows whether a high limit would hold."""
+    gap_ms, full_at = EARNING_DAY_MS / limit, 0.0
+    if history.end - times[0] < DAY_MS:
+        verdict.expect("P163", "a sensor keeps to its reads_per_day", len(times) <= limit, id, limit, times)
+    for time in times:
+        if full_at:
+            spread = full_at - time <= (SAVED_UP - 1) * READ_GAP_MS + SLACK_MS
+            verdict.expect("P163", "its reads are spread evenly", spread, id, limit, times)
+        full_at = max(full_at, time) + gap_ms * 0.999
+
+
+def check_looking(history: History, verdict: Verdict) -> None:
+    """These sensors have never been read, so any demand would have most of them read at once. Audits are allowed."""
+    read = [contact for id in city.LOOKED_AT for contact in history.contacts.get(id, ())]
+    audits = len(city.LOOKED_AT) * (history.end - history.of("run")[0]["t0"]) / AUDIT_GAP_MS
+    verdict.expect(
+        "P162", "tiles, layers and demand=none cause no read", len(read) <= 3 + 3 * audits, len(read), read[:5]
+    )
+
+
 def check_bucket(verdict: Verdict, promise: str, name: str, contacts: list[Contact], gap_ms: float) -> None:
     full_at = 0.0  # When the bucket would be full again.
     for i, contact in enumerate(contacts):
@@ -83,6 +110,9 @@ def check_probes(history: History, verdict: Verdict, id: str, contacts: list[Con
             contact,
             rows,
         )
+        if any(row["reach"] == "on-wake" for row in history.sensors.ever(id) if row):
+            listens = any(row["reach"] == "always" for row in rows)
+            verdict.expect("P164", "a sleeper whose gateway reports no wake-up is never read", listens, contact, rows)
         if (
             last
             and last.outcome == "reading"
@@ -166,7 +196,7 @@ def check_starving(history: History, verdict: Verdict) -> None:
     for id in city.HOT:
         probes = history.contacts.get(id, [])
         row = history.sensors.ever(id)[0]
-        if row["reads_per_hour"] == 30 and row["kind"] == city.KINDS[0]:
+        if row["reads_per_hour"] == 30 and row["kind"] == city.KINDS[0] and not row["reads_per_day"]:
             for probe, following in zip(probes, [c.time for c in probes[1:]] + [history.end]):
                 if (
                     probe.outcome == "reading"

@@ -77,8 +77,9 @@ def check_choice_of_reads(history: History, verdict: Verdict, requests: Requests
             for id, row in look["rows"].items():
                 reads[certainty(row["probability"])] += count(requests[id], look["t1"], following["t1"])
                 exposure_ms[certainty(row["probability"])] += following["t1"] - look["t1"]
-    has_reads = reads["sure"] + reads["doubtful"] > 0  # While budgets are spent, there is no choice to judge.
-    if has_reads and min(exposure_ms["sure"], exposure_ms["doubtful"]) >= LEAST_EXPOSURE_MS:
+    # A disaster spends the budgets, and there may then be no choice to judge.
+    has_choice = reads["sure"] + reads["doubtful"] > 0 or not history.was_lost(0, history.end)
+    if has_choice and min(exposure_ms["sure"], exposure_ms["doubtful"]) >= LEAST_EXPOSURE_MS:
         sure, doubtful = (reads[sort] / exposure_ms[sort] * HOUR_MS for sort in ("sure", "doubtful"))
         verdict.expect(
             "P91", "sure sensors are read under half as often as doubtful ones", sure < doubtful / 2, sure, doubtful

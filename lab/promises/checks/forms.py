@@ -5,11 +5,11 @@ import contextlib
 import copy
 
 import city
-from checks.answers import check_counted
+from checks.answers import check_counted, still_verified
 from checks.history import History
 from checks.listings import check_counts, check_scope
 from checks.rows import check_row
-from checks.scope import scope
+from checks.scope import MARGIN_M, scope
 from checks.search import Search
 from checks.service import check_service
 from checks.shown import Shown
@@ -49,6 +49,12 @@ def check_any(search: Search, page: Page, where: Json) -> None:
         search.expect("P157", "any has nothing out of scope", not strays, where, strays)
     meters = [row["distance_m"] for row in page["rows"] if row["label"] != "unchecked"]
     search.expect("P157", "any has its matches in order of distance", meters == sorted(meters), where, meters)
+    if known := sorted(still_verified(search, page).values())[: search.query["limit"]]:
+        seen = where, known, page["rows"]
+        search.expect("P157", "any is no shorter than the matches just verified", len(ids) >= len(known), *seen)
+        if len(known) == search.query["limit"]:
+            near = all(row["distance_m"] <= known[-1] + search.query["slack_m"] + MARGIN_M for row in page["rows"])
+            search.expect("P157", "any looks at most slack_m past those", near, *seen)
     for row in page["rows"]:
         check_row(search, page, row, where)
 

@@ -13,6 +13,7 @@ WAITS = {
     "whole after a recovery": "P61",
     "led after a power cut": "P52",
     "led without a slow server": "P170",
+    "merged": "P169",
     "created": "P50",
     "healthy after a restore": "P64",
     "led without a server that died under 10 s before a restart": "P54",

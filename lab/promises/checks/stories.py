@@ -18,6 +18,8 @@ ENDINGS: dict[str, tuple[str, str, object]] = {
     "push from before a removal": ("P125", "so is one from before a removal and a new place", [None, 2]),
     "correction": ("P125", "the line with the latest as_of stands", 2),
     "bad lines": ("P126", "each bad line of a push is refused alone", [[1, 2, 3, 4, 5], 2]),
+    "brief change": ("P167", "a watch shows a match that came and went in one request", True),
+    "bad forms": ("P168", "the newer forms refuse what is past their limits", [400, 400, 400, 400]),
     "second creation": ("P137", "a server that has a cluster creates no other", 409),
     "needless finalizing": ("P139", "`upgrade finalize` can be run again", 0),
     "wrong number of rows": ("P142", "a wrong --expect-rows loads nothing", [1, 404, 404]),

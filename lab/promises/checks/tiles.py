@@ -3,9 +3,10 @@
 from checks.history import History
 from checks.scope import scope
 from checks.verdict import Verdict
-from events import Event
+from events import Event, Json
 
 OLDEST_MS = 10_000
+MOST_POINTS = 800
 LABELS = "predicted_match", "unchecked", "rejected"
 
 
@@ -21,3 +22,13 @@ def check(history: History, verdict: Verdict, tile: Event) -> None:
         )
         adds_up = all(sum(cell[label] for label in LABELS) == cell["in_scope"] for cell in tile["cells"])
         verdict.expect("P161", "a cell's labels add up", adds_up, where)
+        if total <= MOST_POINTS:
+            check_points(verdict, tile, must, may, where)
+
+
+def check_points(verdict: Verdict, tile: Event, must: set[str], may: set[str], where: Json) -> None:
+    ids = [point["id"] for point in tile["sensors"]]
+    exact = len(set(ids)) == len(ids) and must <= set(ids) <= may
+    verdict.expect("P161", "a tile has a point for each sensor", exact, where, must - set(ids), set(ids) - may)
+    fresh = [p for p in tile["sensors"] if p["label"] == "verified-match" or p.keys() - {"id", "label", "probability"}]
+    verdict.expect("P161", "no point is verified, or has a reading", not fresh, where, fresh[:3])

@@ -19,7 +19,7 @@ LOOKED_UP = city.FIELDS + ("version", "reading", "model_version")
 
 def trim(state: Row) -> Row:
     """A sensor's state, less what no check reads."""
-    kept = {field: state[field] for field in LOOKED_UP}
+    kept = {field: (city.UNSET | state)[field] for field in LOOKED_UP}
     return {**kept, "model": state.get("model")} if state["id"] in city.MODELS else kept
 
 

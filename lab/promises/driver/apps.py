@@ -18,6 +18,16 @@ def _box(middle: Place, radius_m: float) -> str:
     return ",".join(f"{x:.7f}" for x in (lon - reach, lat - reach, lon + reach, lat + reach))
 
 
+def verify_all(api: Api, query: Query) -> list[tuple[str, int, float]]:
+    """The id and `seq` of each verified match, and when that runs out."""
+    page = api.search({**query, "confidence": 1, "wait_ms": 300})
+    return [
+        (row["id"], row["reading"]["seq"], page["t0"] + row["verified_for_ms"])
+        for row in (page["answer"]["candidates"] if page["answer"] else [])
+        if row["label"] == "verified-match"
+    ]
+
+
 class Apps:
     def __init__(self, api: Api, *_: object) -> None:
         self.api = api
@@ -131,11 +141,5 @@ class Apps:
 
     def rank_after_verifying(self) -> None:
         query = city.new_query(city.near(city.busy_spot()), 80)
-        before = self.api.search({**query, "confidence": 1, "wait_ms": 300})
-        rows = before["answer"]["candidates"] if before["answer"] else []
-        verified = [
-            [row["id"], row["reading"]["seq"], before["t0"] + row["verified_for_ms"]]
-            for row in rows
-            if row["label"] == "verified-match"
-        ]
+        verified = verify_all(self.api, query)
         self.api.search({**query, "mode": "top", "limit": 6, "wait_ms": 0}, known_verified=verified)

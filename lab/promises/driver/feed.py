@@ -7,8 +7,8 @@ from driver.switches import Switches
 
 
 class FeedReader:
-    def __init__(self, api: Api, switches: Switches) -> None:
-        self._api, self._switches = api, switches
+    def __init__(self, api: Api, switches: Switches, op: str = "feed") -> None:
+        self._api, self._switches, self._op = api, switches, op
         self._cursor = ""
 
     def follow(self) -> None:
@@ -20,6 +20,11 @@ class FeedReader:
                 return
             tries_left -= stopping
 
+    def catch_up(self) -> None:
+        for _ in range(1000):
+            if self._read_page():
+                return
+
     def _read_page(self) -> bool:
         """Says whether it has caught up."""
         limit = random.choice([100, 10_000])
@@ -30,5 +35,5 @@ class FeedReader:
         elif lines is not None:
             self._cursor = exchange["cursor"]
         kept = [[line["id"], line["seq"], line["value"], line["taken_at"]] for line in lines or ()]
-        self._api.save("feed", lines=kept, **exchange)
+        self._api.save(self._op, lines=kept, **exchange)
         return lines is not None and not exchange["more"]

@@ -8,29 +8,29 @@ import random
 import subprocess
 import threading
 import traceback
-from datetime import UTC, datetime
 from typing import Any
 from urllib.parse import urlencode
 
 import fleet
 from driver import write_proxy
 from driver.api import Api, sensor_path
+from driver.cellular import Cellular
 from driver.cluster import Cluster, java, kill
 from driver.devices import Devices
+from driver.heartbeats import BeatingSource
 from driver.jobs import Job, insist, together
-from driver.recorder import Recorder, now
+from driver.recorder import Recorder, now, rfc_3339
 from driver.sources import BROKER_PORT, GATEWAY_ADDRESS, Sources
 from driver.switches import Switches
 from driver.transport import Http
-from events import Exchange
+from events import Exchange, Query
 
 Reading = tuple[
     str, int, int
 ]  # A sensor, a value, and when it was taken. A sensor's later readings have higher values.
 
 
-def rfc_3339(unix_ms: float) -> str:
-    return datetime.fromtimestamp(unix_ms / 1000, UTC).isoformat(timespec="milliseconds")
+AT_SLEEPERS: Query = {"gte": 1, "confidence": 1, "wait_ms": 2500, "where.reach": "on-wake"}
 
 
 class FleetTraffic:
@@ -40,7 +40,14 @@ class FleetTraffic:
         self._uplinks = zip(itertools.cycle(fleet.PUBLISHED), itertools.count(1))
 
     def run(self) -> None:
+        source = BeatingSource(self.api, self.sources)
         gaps_s: dict[Job, float] = {
+            source.step: 0.5,
+            source.estimate: 0.3,
+            lambda: self.look(fleet.BEATING_KIND, gte=5, wait_ms=0): 2,
+            lambda: self.look(fleet.BEATING_KIND, gte=5, wait_ms=0, max_age_s=5): 2,
+            lambda: self.look(fleet.CELLULAR_KIND, gte=1, confidence=1): 2,
+            lambda: self.look(fleet.CELLULAR_KIND, **AT_SLEEPERS): 2,
             lambda: self.look(fleet.READ_KIND, gte=1, confidence=1, reject_below=0): 1.5,
             lambda: self.look(fleet.PUSHED_KIND, gte=1, confidence=random.choice([0.9, 1]), reject_below=0): 1.5,
             lambda: self.look(fleet.PLANNED_KIND, gte=5, wait_ms=0): 1,
@@ -70,7 +77,7 @@ class FleetTraffic:
                 row["id"]: {field: row[field] for field in kept if field in row}
                 for row in answer["candidates"] + answer["rejected"]
             }
-            self.api.save("look", kind=kind, rows=rows, complete=answer["complete"], **exchange)
+            self.api.save("look", kind=kind, query=query, rows=rows, complete=answer["complete"], **exchange)
 
     def list_contacts(self) -> None:
         id = random.choice(fleet.SINGLE)
@@ -124,7 +131,15 @@ def _register(api: Api) -> None:
         gateway = {"address": GATEWAY_ADDRESS, "reads_per_s": 50} if name == "reference" else {}
         insist(lambda: api.operate("PUT", "/v1/gateways/" + name, gateway)[1], "adding a gateway")
     ids = itertools.chain(
-        fleet.SINGLE, fleet.PLANNED, fleet.PUSHED, fleet.PUBLISHED, fleet.STATIONS, *fleet.PAIRS.values()
+        fleet.SINGLE,
+        fleet.PLANNED,
+        fleet.PUSHED,
+        fleet.PUBLISHED,
+        fleet.STATIONS,
+        fleet.BEATING,
+        fleet.LISTENERS,
+        fleet.SLEEPERS,
+        *fleet.PAIRS.values(),
     )
     rows = [{"id": id, **fleet.row(id)} for id in ids]
     insist(lambda: (api.operate("POST", "/v1/sensors", rows)[1] or {}).get("refused") == [], "registering the fleet")
@@ -139,14 +154,17 @@ def _run(cluster: Cluster, keys: list[str], switches: Switches) -> None:
     ).start()
     sources, proxies = Sources(cluster, api), ",".join(map(write_proxy.url, cluster.servers))
     writer = cluster.spawn("java-writer", "", *java("JavaWriter"), cluster.folder, proxies)
+    cellular = Cellular(cluster, api)
     try:
         sources.open()
+        cellular.open()
         FleetTraffic(api, switches, sources).run()
     except Exception:  # Otherwise the run would pass with no fleet.
         api.save("exception", t0=now(), trace=traceback.format_exc())
     finally:
         kill(writer)
         sources.close()
+        cellular.close()
 
 
 def start(cluster: Cluster, api: Api, switches: Switches) -> multiprocessing.Process:

@@ -49,6 +49,7 @@ def _ask_without_the_right(api: Api, server: int) -> None:
         ("GET", "/v1/status", None),
         ("GET", "/v1/keys", None),
         ("GET", "/v1/sensors", None),
+        ("GET", "/v1/readings", None),
         ("PUT", "/v1/sensors/s2000", city.new_row(city.STILL[0])),
         ("DELETE", "/v1/sensors/s2000", None),
         ("POST", "/v1/splits", {}),

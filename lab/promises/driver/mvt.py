@@ -1,4 +1,4 @@
-"""Reads the whole-number properties of a Mapbox vector tile's features."""
+"""Reads the whole-number and text properties of a Mapbox vector tile's features."""
 
 from collections.abc import Iterator
 
@@ -26,12 +26,17 @@ def _fields(message: bytes, number: int) -> list[bytes]:
     return found
 
 
-def properties(tile: bytes, name: str) -> list[dict[str, int]]:
+def _value(message: bytes) -> list[int | str]:
+    """Empty for a fraction."""
+    return [*map(int, _fields(message, 4) + _fields(message, 5)), *map(bytes.decode, _fields(message, 1))]
+
+
+def properties(tile: bytes, name: str) -> list[dict[str, int | str]]:
     features = []
     for layer in (layer for layer in _fields(tile, 3) if _fields(layer, 1) == [name.encode()]):
         keys = [key.decode() for key in _fields(layer, 3)]
-        values = [_fields(value, 4) + _fields(value, 5) for value in _fields(layer, 4)]
+        values = list(map(_value, _fields(layer, 4)))
         for feature in _fields(layer, 2):
             tags = _varints(b"".join(_fields(feature, 2)))
-            features.append({keys[k]: int(values[v][0]) for k, v in zip(tags[::2], tags[1::2]) if values[v]})
+            features.append({keys[k]: values[v][0] for k, v in zip(tags[::2], tags[1::2]) if values[v]})
     return features

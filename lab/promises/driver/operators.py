@@ -196,7 +196,7 @@ class Operators:
         if how == "register again":
             return self._write(id, None) and self._write(id, {**old, "name": new["name"]})
         if how == "patch":
-            fields = "reads_per_hour", "paused", "out_of_service", "reports", "attributes", "attributes"
+            fields = "reads_per_hour", "paused", "out_of_service", "reports", "attributes", "attributes", *city.UNSET
             change = {field: new[field] for field in ("name", *random.sample(fields, 3))}
             return self._write(id, {**old, **change}, ("PATCH", change))
         change = {

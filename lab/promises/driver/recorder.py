@@ -5,6 +5,7 @@ import json
 import os
 import threading
 import time
+from datetime import UTC, datetime
 from typing import IO, Any
 
 from events import READS
@@ -14,6 +15,10 @@ ROTATE_S = 45
 
 def now() -> float:
     return round(time.time() * 1000, 1)
+
+
+def rfc_3339(unix_ms: float) -> str:
+    return datetime.fromtimestamp(unix_ms / 1000, UTC).isoformat(timespec="milliseconds")
 
 
 class Recorder:

@@ -8,10 +8,9 @@ from time import sleep
 
 import fleet
 from driver.api import Api
-from driver.fleet_traffic import rfc_3339
 from driver.jobs import insist
 from driver.network import HTTP_PORT, address
-from driver.recorder import now
+from driver.recorder import now, rfc_3339
 from events import Json
 
 KIND = "ticker"

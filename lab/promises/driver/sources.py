@@ -5,7 +5,7 @@ import shutil
 from pathlib import Path
 
 import fleet
-from driver import devices
+from driver import cellular, devices
 from driver.api import Api
 from driver.cluster import HARBINGER, Cluster, Process, kill, url
 from driver.jobs import insist
@@ -16,7 +16,7 @@ GATEWAY_ADDRESS = f"{address(FIELD)}:20600"
 BROKER_PORT = "20701"  # On the hub's own loopback.
 SMALL_JVM = "150m -XX:TieredStopAtLevel=1 -XX:+UseSerialGC"
 OPTIONS = {
-    "reference": ["--devices", "devices.csv", "--address", GATEWAY_ADDRESS],
+    "reference": ["--devices", "devices.csv", "--address", GATEWAY_ADDRESS, "--lwm2m", cellular.ADDRESS],
     "mqtt": ["--mqtt", "mqtt://127.0.0.1:" + BROKER_PORT, "--format", "chirpstack", "--value-path", "/level"],
     "gbfs": ["--gbfs", devices.URL + "station_status.json", "--kind", fleet.PUSHED_KIND],
 }
@@ -35,6 +35,8 @@ class Sources:
             for id, device in fleet.DEVICE_OF.items():
                 alone = ",," + str(not device.startswith("timed")).lower()
                 print(id, devices.URL + device, alone if id == device else f"{device},/{id},true", sep=",", file=file)
+            for id in fleet.LISTENERS + fleet.SLEEPERS:
+                print(id, f"lwm2m://{cellular.KEY}@{id}", "", cellular.RESOURCE, "true", sep=",", file=file)
         broker = shutil.which("mosquitto", path=os.environ["PATH"] + ":/usr/sbin") or "mosquitto"
         self._processes["broker"] = self.cluster.spawn("broker", "", broker, "-p", BROKER_PORT)
         self.renew_keys()

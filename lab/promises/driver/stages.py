@@ -3,8 +3,10 @@
 import time
 from time import sleep
 
+import city
 from driver.faults import Faults
 from driver.jobs import Job, together
+from events import Json
 
 
 def each(faults: Faults) -> None:
@@ -117,3 +119,20 @@ def _keep_hurting(faults: Faults, end: float, rough: bool) -> None:
             finally:
                 faults.claims[n].release()
         sleep(faults.random.uniform(0, 5))
+
+
+def merges(faults: Faults) -> None:
+    """Makes more shards than are needed. A new leader of the metadata merges some after ten minutes."""
+
+    def shards(status: Json) -> int:
+        return sum(group["holds"] == city.KINDS[0] for group in status["groups"])
+
+    for _ in range(30):
+        if shards(status := faults.health.heal(0)) >= 3 * len(faults.servers) + 9:
+            break
+        with faults.fault("split", gentle=True):
+            faults.api.operate("POST", "/v1/splits", {"count": 2}, timeout_s=40)
+    faults.kill(int(next(group for group in status["groups"] if group["holds"] == "map")["leader"][1:]), 3)
+    before = shards(faults.health.heal())
+    faults.health.wait_for("merged", lambda status: shards(status) < before, 600 + 120)
+    sleep(30)

@@ -12,9 +12,8 @@ from typing import Any
 
 import city
 from driver.api import Api, sensor_path
-from driver.fleet_traffic import rfc_3339
 from driver.jobs import Job, insist, together
-from driver.recorder import now
+from driver.recorder import now, rfc_3339
 from driver.switches import Switches
 from events import Json
 
@@ -36,6 +35,7 @@ class Story:
     def __init__(self, api: Api) -> None:
         self.api, self.id = api, "story-" + city.new_name()
         self.registered: set[str] = set()
+        self.pushed_at = self.saved_at = 0.0  # Of the last push.
 
     def ask(self, method: str, path: str, body: Any = None, **headers: str) -> tuple[int, Any]:
         """Returns the status, and the reply or the problem."""
@@ -68,7 +68,10 @@ class Story:
 
     def push(self, *lines: Json) -> list[int]:
         """Returns the numbers of the refused lines."""
-        return sorted(line["line"] for line in self.must("POST", "/v1/readings", list(lines))["refused"])
+        self.pushed_at = now()
+        refused = self.must("POST", "/v1/readings", list(lines))["refused"]
+        self.saved_at = now()
+        return sorted(line["line"] for line in refused)
 
     def value(self) -> float | None:
         reading = self.must("GET", self.path())["reading"]
@@ -125,6 +128,34 @@ def bad_lines(story: Story) -> object:
         story.line(second, value=2),
     )
     return [refused, story.value()]
+
+
+def brief_change(story: Story) -> object:
+    """A match comes and goes in one request, while a watch is open."""
+    story.register(attributes={"story": story.id})
+    story.push(story.line(story.moment(), value=1))
+    events: list[Json] = []
+    path = f"/v1/watch?kind={city.STORY_KIND}&gte=5&where.story={story.id}"
+    together(
+        lambda: events.extend(story.api.http.listen(path, {"X-Api-Key": story.api.keys[2]}, 5.5)[1]),
+        lambda: (story.push(story.line(story.moment(), value=9), story.line(story.moment(), value=2))),
+    )
+    began = events and events[0]["event"] == "snapshot" and events[0]["at"] < story.pushed_at
+    if (
+        not began
+        or not all(event.get("complete", True) for event in events)
+        or events[-1]["at"] < story.saved_at + 2500
+    ):
+        raise Unsettled
+    return any(row.get("reading", {}).get("value") == 9 for event in events for row in event.get("candidates", ()))
+
+
+def bad_forms(story: Story) -> object:
+    def by_id(*ids: object) -> int:
+        return story.ask("POST", "/v1/search?gte=1&wait_ms=0", {"sensors": [{"id": f"none-{id}"} for id in ids]})[0]
+
+    groups = story.ask("GET", SEARCH + "&mode=groups&group_by=zone&confidence=1")[0]
+    return [groups, story.ask("GET", SEARCH + "&mode=any&limit=1001")[0], by_id(1, 1), by_id(*range(1001))]
 
 
 def repeated_ticket(story: Story) -> object:
@@ -185,6 +216,8 @@ STORIES: dict[str, Callable[[Story], object]] = {
     "push from before a removal": functools.partial(push_from_a_former_place, removed=True),
     "correction": correction,
     "bad lines": bad_lines,
+    "brief change": brief_change,
+    "bad forms": bad_forms,
     "repeated ticket": repeated_ticket,
     "unknown ticket": unknown_ticket,
     "shares": shares,
@@ -201,7 +234,9 @@ class Storytellers:
         self.api, self.switches = api, switches
 
     def rates(self) -> dict[Job, float]:
-        return {functools.partial(self.tell, name): 0.05 if name == "bad shapes" else 0.3 for name in STORIES}
+        return {
+            functools.partial(self.tell, name): 0.05 if name in ("bad shapes", "bad forms") else 0.3 for name in STORIES
+        }
 
     def tell_all(self) -> None:
         together(*[lambda name=name: insist(lambda: self.tell(name), "the story " + name, 5) for name in STORIES])

@@ -103,7 +103,7 @@ class Http:
         elif "json" in content_type:
             body = json.loads(data)
         if content_type == mvt.MEDIA_TYPE:
-            body = mvt.properties(data, "cells")
+            body = {layer: mvt.properties(data, layer) for layer in ("cells", "sensors")}
         if reply.getheader("Harbinger-Holders"):
             exchange["relayed"] = True
         if reply.status == 200:

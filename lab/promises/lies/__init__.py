@@ -3,6 +3,7 @@
 # Importing a module adds its lies to the catalog.
 from lies import (
     answers,
+    cellular,
     contacts,
     devices,
     episodes,
@@ -10,6 +11,7 @@ from lies import (
     figures,
     forcing,
     forms,
+    heartbeats,
     java_writes,
     layers,
     missing,

@@ -21,6 +21,8 @@ def contacts(count: int, gap_ms: float, wanted: Callable[[Row], object] = lambda
 
 lie("P3", "at most 30 contacts in any hour, of sensors that had 25")(contacts(31, 119_990))
 lie("P32", "a sensor keeps to its own reads_per_hour")(contacts(7, 599_000, lambda row: row["reads_per_hour"] == 6))
+lie("P163", "a sensor keeps to its reads_per_day")(contacts(3, 43_000_000, lambda row: row["reads_per_day"] == 2))
+lie("P163", "its reads are spread evenly")(contacts(3, 230_000, lambda row: row["reads_per_day"] == 240))
 lie("P33", "reads keep to their bucket")(contacts(4, 43_000))
 lie("P35", "each probe has a higher seq than any contact before it")(contacts(2, 10_000, seq=2**53))
 lie("P36", "only a registered, unpaused sensor in service is read, through its gateway")(
@@ -74,7 +76,9 @@ def starve(patient: Patient) -> None:
         first(
             id
             for id in city.HOT
-            if (row := patient.history.sensors.ever(id)[0])["reads_per_hour"] == 30 and row["kind"] == city.KINDS[0]
+            if (row := patient.history.sensors.ever(id)[0])["reads_per_hour"] == 30
+            and row["kind"] == city.KINDS[0]
+            and not row["reads_per_day"]
         ),
         [start - 700_000],
     )
@@ -87,3 +91,17 @@ def mislist(patient: Patient) -> None:
         return event["reply"]["complete"] and len(entries) > 1 and entries[0]["result"] == "reading"
 
     patient.event("contacts", fits, status=200)["reply"]["contacts"][0]["seq"] += 1000
+
+
+@lie("P162", "tiles, layers and demand=none cause no read")
+def read_for_a_look(patient: Patient) -> None:
+    for id in city.LOOKED_AT[:20]:
+        patient.add_contacts(id, [FAR])
+
+
+@lie("P164", "a sleeper whose gateway reports no wake-up is never read")
+def read_a_sleeper(patient: Patient) -> None:
+    def sleeps(id: str) -> bool:
+        return all(row and row["reach"] == "on-wake" for row in patient.history.sensors.possible(id, FAR, FAR))
+
+    patient.add_contacts(first(filter(sleeps, city.ROAMING)), [FAR])

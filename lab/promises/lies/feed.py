@@ -1,6 +1,8 @@
 """Lies about the feed of readings."""
 
-from lies.catalog import calm, is_verified, lie
+import city
+import fleet
+from lies.catalog import calm, is_verified, lie, simple
 from lies.patient import Patient
 
 
@@ -23,3 +25,18 @@ def early_gap(patient: Patient) -> None:
 @lie("P181", "the feed is served outside faults")
 def refuse(patient: Patient) -> None:
     patient.event("feed", lambda page: calm(patient, page), status=200)["status"] = 503
+
+
+@lie("P180", "a line's reading is in the contact log")
+@lie("P181", "it gets every line that the first reader got")
+def invent(patient: Patient) -> None:
+    patient.event("feed", status=200)["lines"].append([city.HOT[0], 10**17, 1.0, "2099-01-01T00:00:00Z"])
+
+
+@lie("P180", "the feed has every acknowledged push")
+def drop_a_push(patient: Patient) -> None:
+    push = patient.event("push", lambda push: calm(patient, push), via="http", status=200)
+    push["readings"].append([fleet.PUSHED[0], 10**6, push["t0"]])
+
+
+simple("P181", "a reader that starts at the end meets no gap", "feed again", {"status": 410})

@@ -65,6 +65,29 @@ def judged_without_a_bound(patient: Patient) -> None:
     first(unbounded(answer(patient, "own bound", unbounded))).update(label="rejected", probability=0.01)
 
 
+def after_verifying(patient: Patient) -> list[Row]:
+    def fits(event: Event) -> object:
+        page = event["pages"][0]
+        lasting = [
+            id for id, _, until in event.get("known_verified", ()) if until > page["t1"] and id in city.UNCHANGED
+        ]
+        return page["answer"] and page["answer"]["complete"] and len(lasting) >= event["query"]["limit"]
+
+    return patient.event("form", fits, form="any")["pages"][0]["answer"]["candidates"]
+
+
+lie("P157", "any is no shorter than the matches just verified")(lambda patient: after_verifying(patient).pop())
+lie("P157", "any looks at most slack_m past those")(lambda patient: after_verifying(patient)[-1].update(distance_m=200))
+
+
+def points(patient: Patient) -> list[Row]:
+    return patient.event("tile", lambda tile: tile.get("sensors"))["sensors"]
+
+
+lie("P161", "a tile has a point for each sensor")(lambda patient: points(patient)[0].update(id=STRAY["id"]))
+lie("P161", "no point is verified, or has a reading")(lambda patient: points(patient)[0].update(label="verified-match"))
+
+
 def is_calm(patient: Patient, tile: Event) -> bool:
     return patient.history.is_calm(tile["t0"], tile["t1"])
 

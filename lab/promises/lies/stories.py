@@ -15,6 +15,8 @@ WRONG: dict[str, object] = {
     "push from before a removal": [1, 2],
     "correction": 1,
     "bad lines": [[2, 3, 4, 5], 3],
+    "brief change": False,
+    "bad forms": [400, 400, 200, 400],
     "second creation": 200,
     "needless finalizing": 1,
     "wrong number of rows": [1, 200, 404],
