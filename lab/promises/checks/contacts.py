@@ -2,6 +2,7 @@
 
 import bisect
 import collections
+import math
 
 import city
 from checks.history import History
@@ -15,7 +16,6 @@ SLACK_MS = 50
 STARVED_MS = 700_000
 DAY_MS = 24 * HOUR_MS
 EARNING_DAY_MS = 87_620_000  # A daily limit is earned over this time.
-AUDIT_GAP_MS = 72 * HOUR_MS  # Of a sensor that nobody asks about.
 
 
 def check(history: History, verdict: Verdict) -> None:
@@ -75,12 +75,20 @@ def check_day(history: History, verdict: Verdict, id: str, limit: int, times: li
 
 
 def check_looking(history: History, verdict: Verdict) -> None:
-    """These sensors have never been read, so any demand would have most of them read at once. Audits are allowed."""
-    read = [contact for id in city.LOOKED_AT for contact in history.contacts.get(id, ())]
-    audits = len(city.LOOKED_AT) * (history.end - history.of("run")[0]["t0"]) / AUDIT_GAP_MS
-    verdict.expect(
-        "P162", "tiles, layers and demand=none cause no read", len(read) <= 3 + 3 * audits, len(read), read[:5]
-    )
+    """The planner reads every sensor once to learn it, so the twins show what is usual.
+
+    Demand would read these at once, and again within their short `max_age_s`. Chance gets four standard deviations.
+    """
+    looked_at, ignored = ([history.contacts.get(id, []) for id in ids] for ids in (city.LOOKED_AT, city.IGNORED))
+    for check, count in ("read", len), (
+        "read again",
+        lambda contacts: sum(c.outcome == "reading" for c in contacts[:-1]),
+    ):
+        ours, usual = (sum(map(count, group)) for group in (looked_at, ignored))
+        alike = ours - usual <= 4 * math.sqrt(ours + usual)
+        verdict.expect(
+            "P162", f"sensors that are only looked at are {check} no more than their twins", alike, ours, usual
+        )
 
 
 def check_bucket(verdict: Verdict, promise: str, name: str, contacts: list[Contact], gap_ms: float) -> None:

@@ -28,9 +28,9 @@ class Audits:
     def audit(self, when: str) -> None:
         """Reads the registry in all three ways while nobody writes."""
         t0, searched, complete = now(), [], []
-        for kind in *city.KINDS, city.QUIET_KIND, city.LOOKED_KIND:
+        for kind in *city.KINDS, city.QUIET_KIND, city.LOOKED_KIND, city.IGNORED_KIND:
             query = {"kind": kind, "gte": 1, "wait_ms": 0, "reject_below": 0, "fields": "id,label,name"}
-            query |= {"demand": "none"} if kind == city.LOOKED_KIND else {}
+            query |= {"demand": "none"} if kind in (city.LOOKED_KIND, city.IGNORED_KIND) else {}
             answer = insist(lambda: self.api.search(query)["answer"], "a listing")
             searched += [[row["id"], row["name"]] for row in answer["candidates"]]
             complete.append(answer["complete"])

@@ -62,7 +62,7 @@ class Askers:
         self.ask("any", _query(random.choice([100, 600]), mode="any", limit=random.choice([1, 6])))
 
     def any_after_verifying(self) -> None:
-        query = city.new_query(city.near(city.busy_spot()), 150)
+        query = city.new_query(*random.choice([(city.near(city.busy_spot()), 150), (city.anywhere(), 250)]))
         asked = {**query, "mode": "any", "limit": random.choice([1, 3]), "slack_m": 10, "wait_ms": 0}
         self.ask("any", asked, known_verified=verify_all(self.api, query))
 

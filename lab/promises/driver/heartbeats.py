@@ -16,7 +16,7 @@ class BeatingSource:
     def __init__(self, api: Api, sources: Sources) -> None:
         self._api, self._sources = api, sources
         self._since = self._covers_at = now()
-        self._breaks_at = now() + 40_000
+        self._breaks_at = now() + 70_000
         self._due = dict.fromkeys(fleet.BEATING, now())
 
     def step(self) -> None:
@@ -28,7 +28,7 @@ class BeatingSource:
                 self._since = now()
             else:
                 self._covers_at = now() + MUTE_MS
-            self._breaks_at = now() + random.uniform(60_000, 120_000)
+            self._breaks_at = now() + random.uniform(100_000, 160_000)
         if now() >= self._covers_at:
             self._cover()
 

@@ -12,7 +12,7 @@ def register(api: Api) -> tuple[dict[str, Row], list[str]]:
     for n, gateway in enumerate(city.GATEWAYS):
         body = {"address": f"{address(FIELD)}:{GATEWAY_PORT + n}", "reads_per_s": city.GATEWAY_READS_PER_S}
         insist(lambda: api.operate("PUT", "/v1/gateways/" + gateway, body)[1], "adding a gateway")
-    for kind in "dock-b", city.STORY_KIND, city.LOOKED_KIND:
+    for kind in "dock-b", city.STORY_KIND, city.LOOKED_KIND, city.IGNORED_KIND:
         insist(lambda: api.operate("PUT", "/v1/kinds/" + kind, city.DOCK_B)[1], "adding a kind")
     keys = [
         insist(

@@ -93,10 +93,10 @@ def mislist(patient: Patient) -> None:
     patient.event("contacts", fits, status=200)["reply"]["contacts"][0]["seq"] += 1000
 
 
-@lie("P162", "tiles, layers and demand=none cause no read")
+@lie("P162", *(f"sensors that are only looked at are {how} no more than their twins" for how in ("read", "read again")))
 def read_for_a_look(patient: Patient) -> None:
-    for id in city.LOOKED_AT[:20]:
-        patient.add_contacts(id, [FAR])
+    for id in city.LOOKED_AT:
+        patient.add_contacts(id, [FAR, FAR + 150_000])
 
 
 @lie("P164", "a sleeper whose gateway reports no wake-up is never read")

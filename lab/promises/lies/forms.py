@@ -3,6 +3,10 @@
 from collections.abc import Callable
 
 import city
+from checks.answers import still_verified
+from checks.search import Search
+from checks.shown import Shown
+from checks.verdict import Verdict
 from events import Event, Json, Row
 from lies.catalog import first, lie, simple
 from lies.patient import Patient
@@ -67,17 +71,14 @@ def judged_without_a_bound(patient: Patient) -> None:
 
 def after_verifying(patient: Patient) -> list[Row]:
     def fits(event: Event) -> object:
-        page = event["pages"][0]
-        lasting = [
-            id for id, _, until in event.get("known_verified", ()) if until > page["t1"] and id in city.UNCHANGED
-        ]
-        return page["answer"] and page["answer"]["complete"] and len(lasting) >= event["query"]["limit"]
+        search = Search(patient.history, Verdict(), Shown(Verdict()), event)
+        return any(len(still_verified(search, page)) >= event["query"]["limit"] for page in search.pages)
 
     return patient.event("form", fits, form="any")["pages"][0]["answer"]["candidates"]
 
 
 lie("P157", "any is no shorter than the matches just verified")(lambda patient: after_verifying(patient).pop())
-lie("P157", "any looks at most slack_m past those")(lambda patient: after_verifying(patient)[-1].update(distance_m=200))
+lie("P157", "any looks at most slack_m past those")(lambda patient: after_verifying(patient)[-1].update(distance_m=300))
 
 
 def points(patient: Patient) -> list[Row]:
