@@ -139,6 +139,9 @@ def fill(cluster: Cluster, release: str) -> dict[str, str]:
     cluster.run("settings", "app_reads_per_hour=20", "quality_poll_s=300")
     keys = {name: must("PUT", "/v1/keys/" + name, {"queries_per_s": 300})["secret"] for name in ("kept", "revoked")}
     must("DELETE", "/v1/keys/revoked")
+    with open("devices.csv", "w") as file:
+        print("id,url", *(f"{id},http://{DEVICES}/{id}" for id in READ), sep="\n", file=file)
+    cluster.spawn("gateway", "gateway", "north", "--devices", "devices.csv", "--address", GATEWAY)
     for turn in range(8):
         if turn == 4:
             cluster.stop(3, kill=True)
@@ -151,9 +154,6 @@ def fill(cluster: Cluster, release: str) -> dict[str, str]:
             for at in range(int(time.time()) - 7 * 86400, int(time.time()) - 60, 600):
                 print(id, at, random.randint(0, 3) + 12 * (8 <= at // 3600 % 24 < 18), sep=",", file=file)
     cluster.run("import", "history.csv", "--history")
-    with open("devices.csv", "w") as file:
-        print("id,url", *(f"{id},http://{DEVICES}/{id}" for id in READ), sep="\n", file=file)
-    cluster.spawn("gateway", "gateway", "north", "--devices", "devices.csv", "--address", GATEWAY)
 
     def has_read() -> bool:
         for kind in KINDS:
@@ -180,7 +180,7 @@ def look_up(ids: list[str], server: int = 1) -> dict[str, Json]:
 
 
 def read_all(server: int = 1) -> Json:
-    found = {"sensors": look_up(IDS, server), "settings": must("GET", "/v1/settings", server=server)}
+    found: Json = {"sensors": look_up(IDS, server), "settings": must("GET", "/v1/settings", server=server)}
     for name, key in ("kinds", "name"), ("gateways", "id"), ("keys", "name"):
         found[name] = {entry[key]: entry for entry in must("GET", "/v1/" + name, server=server)[name]}
     for kind in KINDS:
@@ -280,7 +280,7 @@ def check(clusters: list[Cluster], old: str, new: str) -> None:
 
 
 def main() -> int:
-    old, new, folder = map(os.path.abspath, sys.argv[1:])
+    old, new, folder = (os.path.abspath(path) for path in sys.argv[1:])
     os.mkdir(folder)
     os.chdir(folder)
     os.environ.update(HARBINGER_URL="http://127.0.0.1:8081", JAVA_OPTS="-Xmx400m")
