@@ -68,7 +68,11 @@ class PlacementPlannerTest {
     @Test
     void shouldGiveFewerReplicasToTheCrewOfAServerThatKeepsTakingLongerOverTheSameQueries() {
         slowness.put("s0", 2.0);
-        run(3_600);
+        run(600);
+        assertThat(replicasOn("s0")).isLessThan(60L);
+        run(1_200);
+        assertThat(replicasOn("s0")).isBetween(42L, 50L);
+        run(1_800);
 
         assertThat(replicasOn("s0")).isBetween(42L, 50L).isEqualTo(replicasOn("s1"));
     }
