@@ -26,7 +26,8 @@ KINDS = "bike-dock", "shelf"
 IDS = [f"s{n}" for n in range(3000)] + ["é/1 100%"]
 READ, FITTED, PUSHED, REMOVED, MOVED = IDS[:200], IDS[200:240], IDS[300:400], IDS[400:450], IDS[450:500]
 DEVICES, GATEWAY = "127.0.0.1:7600", "127.0.0.1:7500"
-PASSING = {"reads_left", "misses", "budget_pending"}  # Time changes these.
+# Time changes these. The last follows the forecast of what neighbours share, and the copies must still agree on it.
+PASSING = {"reads_left", "model_outdated"}
 RENUMBERED = {"version", "model_version", "seq"}  # By a restore.
 failures: list[str] = []
 
