@@ -41,8 +41,13 @@ def check(history: History, verdict: Verdict) -> None:
                     real = any(c.value == value for c in tries)
                     verdict.expect("P180", "a line's reading is in the contact log", real, id, seq, value, tries)
     check_pushes(history, verdict)
-    if not disasters:
+    if has_second_reader(history):
         check_second_reader(history, verdict)
+
+
+def has_second_reader(history: History) -> bool:
+    """A disaster may cost lines that the first reader got."""
+    return bool(history.of("feed again")) and not any(history.of(op) for op in DISASTERS)
 
 
 def _gaps(pages: list[Event]) -> list[float]:
@@ -77,12 +82,11 @@ def check_second_reader(history: History, verdict: Verdict) -> None:
     again = history.of("feed again")
     for page in again:
         verdict.expect("P181", "a reader that starts at the end meets no gap", not _gaps([page]), page)
-    if again:
-        kept = {tuple(line) for page in again for line in page["lines"]}
-        for page in history.of("feed"):
-            if page["t1"] < again[0]["t0"] and page["lines"]:
-                lost = [line for line in page["lines"] if line[0] in _CITY and tuple(line) not in kept]
-                verdict.expect("P181", "it gets every line that the first reader got", not lost, page["t0"], lost[:5])
+    kept = {tuple(line) for page in again for line in page["lines"]}
+    for page in history.of("feed"):
+        if page["t1"] < again[0]["t0"] and page["lines"]:
+            lost = [line for line in page["lines"] if line[0] in _CITY and tuple(line) not in kept]
+            verdict.expect("P181", "it gets every line that the first reader got", not lost, page["t0"], lost[:5])
 
 
 def check_shown(history: History, verdict: Verdict, shown: Shown) -> None:

@@ -2,7 +2,8 @@
 
 import city
 import fleet
-from lies.catalog import calm, is_verified, lie, simple
+from checks.feed import has_second_reader
+from lies.catalog import calm, is_verified, lie
 from lies.patient import Patient
 
 
@@ -28,7 +29,6 @@ def refuse(patient: Patient) -> None:
 
 
 @lie("P180", "a line's reading is in the contact log")
-@lie("P181", "it gets every line that the first reader got")
 def invent(patient: Patient) -> None:
     patient.event("feed", status=200)["lines"].append([city.HOT[0], 10**17, 1.0, "2099-01-01T00:00:00Z"])
 
@@ -39,4 +39,7 @@ def drop_a_push(patient: Patient) -> None:
     push["readings"].append([fleet.PUSHED[0], 10**6, push["t0"]])
 
 
-simple("P181", "a reader that starts at the end meets no gap", "feed again", {"status": 410})
+@lie("P181", "a reader that starts at the end meets no gap", "it gets every line that the first reader got")
+def lose_a_file(patient: Patient) -> None:
+    page = patient.event("feed again", lambda page: has_second_reader(patient.history) and page["lines"])
+    page.update(status=410, lines=[])
