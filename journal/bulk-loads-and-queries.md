@@ -83,14 +83,47 @@ These runs have three quarters of the size: 1.5 million sensors, three servers o
 - **A least pace.** While queries queue, `BulkPacer` still lets 1,500 rows a second through for each core. It is not enough alone: at full size, on the old offers, three quarters of the city were in after 132 s with it, and about as many with no pacer at all.
 - **Skipping optional waits.** Once an app's queue has stood for 0.1 s, its searches wait for no sensor for the next second, unless they have `confidence=1` or a `max_age_s`. The share of those that may wait and did fell from 46% to 25%.
   The cost is that more rows are unchecked or only predicted in such seconds, where the searches would have been late or refused. We did not score those answers. It would apply to any overload of the CPU, and to a cold server, and we timed only this case.
-  **So it was taken out again** until its answers have been scored. Reverting the commit "Take the skipping of optional waits out again" brings it back, with its tests.
+  So it was taken out (60310f49) until its answers had been [scored](#scoring-the-skipped-waits).
 - **Larger slices.** Each of a slice's five steps waits for its slowest group, so the rate follows the size of a slice until the CPU runs out.
 
 So the larger slices gave the speed, and the skipping is what kept queries from failing. **Without it, large slices failed more queries than small ones.** The host's load average was 136 just after that last run, which may account for some of them.
-A failed query matters more than a slow load, so the slices are small again. The large ones should return together with the skipping.
+A failed query matters more than a slow load, so the slices were made small again, and returned only together with the skipping.
 The runs with the Java client were probably limited by the load's own three cores: their slowest answers took 3 s, which is the client's limit for holding a search back, and the servers used 2.5 cores of three.
 We lost two runs before we noticed that.
 
 Beside 2,250 queries a second, the same city took 48 s in the small slices, with none failed and a no-wait p99 of 30 ms. In the large slices it took 36 s, with none failed and a p99 of 28 ms. That build could skip waits.
 
 **The p99 is far from its target of 20 ms.** In the run with no failure it was 15 to 270 ms in each 3 s after the first, rising with the city. The full size has not been run with these changes.
+
+## Scoring the skipped waits
+
+**Both changes are now in.** We first repeated the gain, at a quarter of the size: 500,000 sensors on three servers of one core, with their compilers on the load's cores. The plain load sent 6,000 queries a second, which is 1.2 times the peak's share.
+Each figure is one run, beside a busy machine.
+
+| Build | Load, s | Failed | No-wait p99, ms | Of those that may wait, did |
+|---|--:|--:|--:|--:|
+| adb4a9b2 | 88 | 8.5% | 913 | 45% |
+| Large slices alone | 71 | 4.6% | 772 | 49% |
+| Skipping alone | 49 | 1 of 294,366 | 663 | 29% |
+| Both | 49; 46 | None; none | 372; 390 | 31%; 32% |
+
+The last three rows also have [the changes for floods](hidden-queues.md#the-second-attempt). One core is soon full, so the size of a slice matters less here than it did on three. The p99 still misses its 20 ms by far.
+
+To score the answers, a throw-away build skipped waits by the clock, in replays of one server with 30 minutes of warm-up and quickly fitted models. One seed each: 7301 for an hour of `harborline-day`, and 7302 for `storm-uneven`.
+A cell is missed / false, in percent.
+
+| Waits are skipped | Bays | Docks | Air | Rivers | Contacts a sensor-hour |
+|---|--:|--:|--:|--:|--:|
+| A day: never | 0.31 / 0.31 | 0.34 / 0.13 | 0.27 / 0.52 | 0.08 / 0.09 | 1.77 |
+| For 100 s of every 300 | 0.38 / 0.37 | 0.33 / 0.10 | 0.27 / 0.51 | 0.08 / 0.08 | 1.79 |
+| Always | 0.48 / 0.42 | 0.32 / 0.10 | 0.29 / 0.51 | 0.12 / 0.12 | 1.99 |
+| A storm: never | 2.21 / 1.31 | 2.18 / 1.75 | 1.69 / 1.91 | 0.79 / 0.81 | 5.54 |
+| Always | 2.93 / 1.51 | 2.36 / 1.67 | 1.58 / 1.91 | 0.99 / 0.84 | 7.57 |
+
+Calibration and verification passed in all five. After so short a warm-up, the runs that never skip fail other gates too, so we compare the figures. With waits always skipped, bays just fail `quality`, which they otherwise pass.
+
+A failed query misses all its matches. So skipping pays once it saves 0.2% of the queries from failing on an ordinary day, or 0.7% in a storm, and in the load it saved 8.5%.
+It is a loss for a line that stands but would have drained, as in a herd on a small server. We had not expected the contacts to rise: with nobody waiting, the planner reads more bays ahead.
+**A server that is always short of CPU thus makes 12% to 37% more contacts.** The budget still holds.
+
+Replays never skip by themselves, since computing takes no time on their clock. The answers given during a real load were not scored, and their new sensors have no models yet.

@@ -68,3 +68,15 @@ These had three cores and 3.5 GB a server, on a busy machine, with the final fla
 The target is 30 s, no refusal, and 50 ms from the first second. The compiler took up to 0.9 cores once real traffic came, so the sandbox leaves much to compile, or to compile again. We have not looked at which methods.
 
 We did not hold `/readyz` back for a rehearsal after a power cut. Behind a load balancer that would refuse everything for 15 s more, to spare a few seconds of refusing a part. So after a restart of all, a ready server can still refuse.
+
+## Measured again before the release
+
+Three servers with 500,000 sensors shared four cores, with the JVM's cache, at 3,000 plain queries a second. That is a quarter of the city on a third of the cores.
+
+| Restarted | Ready after, s | Then |
+|---|--:|---|
+| One, three times | 34; 20; 20 | Nothing failed. The no-wait p99 was at most 6 ms in each of the next three seconds. |
+| All, once | 16 to 17 | All answers were whole from 22 s after the start. No search with `wait_ms=0` took over 1 s to be answered. We did not time the refusals. |
+
+**Rehearsing while the replicas load gained nothing, and was not kept.** A restarted server waits for its replicas before it begins, which took 3 to 7 s on about two cores. Beginning at once, it was warm 25.2 and 18.2 s after its port opened,
+against 18.5 and 18.3 s, in turn. The load then took 7.2 and 4.1 s, against 3.2 s, which keeps its votes away for longer. The compiler is the limit, and it was busy either way.

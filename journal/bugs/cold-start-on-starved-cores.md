@@ -18,6 +18,16 @@ That fits the 40 s of the earlier runs, though the longest wait here was 30 s.
 **What remains breaks no promise.** A write can still wait 33 s for its 503, which is [the stated limit](../../docs/reference/limits.md), and `RetryDeadlineTest` holds it to that.
 `/readyz` passes meanwhile, since it is [promised never to fail](../../docs/operating/proxies.md#check-a-servers-health) only because a group has no majority. All servers are alike then, so failing it would take away their searches too.
 
+**Measured again** on adb4a9b2, one run each: three servers with 30,000 sensors were restarted on two cores beside four busy loops, under ten writes a second.
+
+| The servers | The slowest write behind a passing `/readyz` | Writes refused |
+|---|--:|---|
+| May warm up, as by default with a heap of 1 GB or more | 9 s | None |
+| May not, as with a smaller heap | 23 s | 37 in the first 12 s |
+
+The first sort [waits up to 10 s for leaders](../cold-starts.md#the-design) before it is ready, and the second does not wait. We left both. Starved servers answer one another so late that a group looks as if it had lost its majority.
+So only a longer wait would help, and after a power cut that has really stopped one group, it would keep all searches out for as long.
+
 ## The keys
 
 **Cause.** A server whose loops are late takes keys only if the metadata group confirms that it has missed nothing. That needs a leader, and a replica with nothing left to apply. After a restart of all there is neither.

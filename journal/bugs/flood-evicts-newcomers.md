@@ -45,3 +45,6 @@ The HTTP port, the cluster port and gateways all have it. `flood_from_another_ho
 
 `AcceptQueueTest` has it on a real listener, over IPv4 only. The cost is that one host's burst finds 3,072 places where it had 4,096. A flood spread over more than 32 hosts is not kept out, and nor is one through the same proxy as the others.
 We did not build a listener for each hash of the address (`SO_REUSEPORT`). It needs no watching, but some hosts would always share the flood's queue, and two servers given the same port by mistake would both get it.
+
+**One more idea, not built.** A listener's filter also sees the packet that ends a handshake. It could drop bare acknowledgements, and requests that carry the flood's key, so that neither enters the queue. But it cannot read a key under TLS or search a head for one,
+and the script's floods would be all that it stops. On adb4a9b2 the script still fails: 3 of 29 requests had no reply in the two floods that dial, and none of 257 in the pipelined one.
