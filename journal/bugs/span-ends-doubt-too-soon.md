@@ -15,6 +15,8 @@ And a span that agreed with the last exact push was dropped as late, together wi
 
 Our first version let a repeat with `as_of` pass for a correction, which ended the doubt. We saw that by reading. A push with the time of the last exact one now leaves the doubt alone.
 
-**Left.** A span that begins before the last exact push, and ends no later than an earlier span, cannot be told from a repeat. It has no line, and the sensor stays unchecked.
+**Left.** A span that begins before the last exact push, and ends no later than an earlier span, cannot be told from a repeat. It has no line. A sensor that was unchecked stays so, but one whose pushes had agreed keeps their label.
+An independent check found that: 0 between 150 and 900 ms, 0 at 300, and 9 between 200 and 600 give a sure label by the 0. It takes two sources, and a span that lies inside the one before it.
+To dispute every such span would put a sensor in doubt at each repeat of a batch. Telling the two apart takes the start of the last span, which is a new stored field. `SpanOrdersTest` has an expected failure.
 
 **Tests.** `UncertainTimesTest`, with 1,500 random pushes and repeats, and `FeedLinesOfASensorTest`.
