@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.harbinger.api.Query;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.TestCluster.Transmission;
@@ -126,17 +127,51 @@ class ChangedBudgetTest {
         });
     }
 
+    /** Their buckets are full when they are lowered, and a gateway that is cut off lets them refill. */
+    @ParameterizedTest
+    @CsvSource({"bike-dock, 0", "bike-dock, 45", "air-monitor, 0"})
+    void shouldKeepEveryLoweredBudgetThroughAMoveOrAnOutage(String laterKind, int cutOffMinutes) {
+        cluster = new TestCluster(5, 1);
+        cluster.await(cluster.registry()
+                .putAll(IntStream.rangeClosed(1, 30).mapToObj(n -> numbered(n, 30)).toList()));
+        cluster.settle();
+        verifyAllFor(30);
+        cluster.runSeconds(1_300);
+        List<Sensor> lowered = IntStream.rangeClosed(1, 30).mapToObj(n -> numbered(laterKind, n, n)).toList();
+        if (cutOffMinutes > 0) {
+            cluster.sim.network().isolate(cluster.gateway("north"));
+            cluster.sim.after(Duration.ofMinutes(cutOffMinutes), cluster.sim.network()::heal);
+        }
+
+        cluster.await(cluster.registry().putAll(lowered));
+        cluster.transmissions.clear();
+        verifyAllFor(2 * 3_600, laterKind);
+
+        assertThat(lowered).allSatisfy(dock -> assertThat(mostInAnHour(cluster.transmissions.get(dock.id())))
+                .as(dock.id())
+                .isBetween(1, dock.readsPerHour()));
+    }
+
     private void verifyAllFor(int seconds) {
+        verifyAllFor(seconds, TestCluster.KIND);
+    }
+
+    private void verifyAllFor(int seconds, String kind) {
+        Query near = TestCluster.nearby();
         for (int step = 0; step < seconds / 30; step++) {
             cluster.reply = step % 4 == 1 ? Reply.NONE : Reply.fresh(7);
-            cluster.search("s0", TestCluster.nearby().withThresholds(1, 0).withWaitMillis(500));
+            cluster.search("s0", Query.of(kind, near.area(), near.range(), near.mode()).withThresholds(1, 0).withWaitMillis(500));
             cluster.runSeconds(30);
         }
     }
 
     private static Sensor numbered(int number, int readsPerHour) {
+        return numbered(TestCluster.KIND, number, readsPerHour);
+    }
+
+    private static Sensor numbered(String kind, int number, int readsPerHour) {
         return new Sensor(
-                "d" + number, TestCluster.KIND, "north", 51.5 + number * 1e-5, -0.12, "", 0, readsPerHour, false);
+                "d" + number, kind, "north", 51.5 + number * 1e-5, -0.12, "", 0, readsPerHour, false);
     }
 
     private int mostInAnHour() {
