@@ -7,7 +7,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.harbinger.api.Answer;
+import org.harbinger.api.Label;
+import org.harbinger.api.PushedReading;
 import org.harbinger.api.Query;
+import org.harbinger.api.Reason;
+import org.harbinger.api.Rows;
+import org.harbinger.api.Sensor;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.metadata.ApiKey;
 import org.harbinger.runtime.FairQueue;
@@ -24,11 +31,8 @@ class PressedSearchTest {
     void shouldWaitUnderPressureOnlyIfTheQueryInsists(boolean pressed, double confidence, int verified) {
         Query query = TestCluster.verifying(cluster.register(1).getFirst()).withThresholds(confidence, 0);
         cluster.runSeconds(2);
-        Loop loop = cluster.queryLoop("s0");
         if (pressed) {
-            cluster.await(
-                    CompletableFuture.runAsync(() -> fillAndEmpty(cluster.node().queueOf(loop)), loop));
-            cluster.sim.runFor(Duration.ofMillis(100));
+            press();
         }
 
         Answer answer = cluster.search("s0", query);
@@ -36,6 +40,38 @@ class PressedSearchTest {
         assertThat(answer.complete()).isTrue();
         assertThat(answer.counts().verifiedMatch()).isEqualTo(verified);
         assertThat(answer.counts().unchecked()).isEqualTo(1 - verified);
+    }
+
+    /** The dock's reading is young enough to use, and leaves a doubt that a calm server pays a read to end. */
+    @ParameterizedTest
+    @CsvSource({"false, ", "true, NOT_WAITED"})
+    void shouldSayThatItDidNotWait(boolean pressed, @Nullable Reason reason) {
+        Sensor dock = cluster.register(1).getFirst();
+        cluster.runSeconds(700);
+        cluster.await(cluster.registry().push(List.of(PushedReading.of(dock.id(), 5, cluster.sim.nowMillis() - 600_000)), ""));
+        if (pressed) {
+            press();
+        }
+
+        Rows rows = cluster.search("s0", TestCluster.verifying(dock).withThresholds(0.9, 0.1)).rows();
+
+        assertThat(rows.label(0)).isEqualTo(pressed ? Label.UNCHECKED : Label.VERIFIED_MATCH);
+        assertThat(pressed ? rows.reason(0) : null).isEqualTo(reason);
+    }
+
+    @Test
+    void shouldWaitUnderPressureForAReadingOfTheAgeThatWasAskedFor() {
+        Query query = TestCluster.verifying(cluster.register(1).getFirst()).withThresholds(0.9, 0);
+        cluster.runSeconds(2);
+        press();
+
+        assertThat(cluster.search("s0", query.withMaxAgeSeconds(60)).counts().verifiedMatch()).isEqualTo(1);
+    }
+
+    private void press() {
+        Loop loop = cluster.queryLoop("s0");
+        cluster.await(CompletableFuture.runAsync(() -> fillAndEmpty(cluster.node().queueOf(loop)), loop));
+        cluster.sim.runFor(Duration.ofMillis(100));
     }
 
     private static void fillAndEmpty(FairQueue queue) {
