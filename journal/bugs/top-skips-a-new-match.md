@@ -24,7 +24,11 @@ So the dock is unchecked, and keeps the probability from its earlier reading. Th
 | Is a match | At least 0.99 | The sensor did say so, whether or not the entry commits. Our first plan was 0.51, but a ranking of groups takes only sure ones, and would still have skipped it. |
 | Is a match, and the search asks about over 20 s ahead | At least 0.51 | One reading makes nothing sure that far ahead. |
 | Is no match, or is "out of service" | At most 0.51 | The leader may still show the earlier match, so it keeps its place in `top`. But no count or group may be sure because of it. The old code was. |
-| Is an outdated push, a stored sample that repeats, or no reply | As before | It changes nothing. |
+| Is a match, and was taken over 20 s ago | At least 0.51 | Nor does an old reading make the present sure. |
+| Is a push from the future, or is no later than the sensor's reading and differs | At most 0.51 | It replaces nothing, but may leave the sensor in doubt. |
+| Is an outdated push, one under another gateway's key, a stored sample that repeats, or no reply | As before | It changes nothing. |
+
+The first version gave 0.99 to every unapplied value that matched. [An independent check](../checking-the-last-fixes-of-0.5.0.md) showed that many of those are never taken.
 
 A true forecast from the value would need a copy of the sensor's model, and the rules that order readings, on the query's thread. That is too much for a row that is unchecked for some milliseconds.
 

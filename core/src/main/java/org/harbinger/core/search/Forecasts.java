@@ -49,23 +49,24 @@ record Forecasts(SensorTable table, Odds odds) {
 
     /**
      * Another replica may show the sensor as it was or with any value that is being saved. So it is likely if one of those is a match,
-     * and is sure only if the last is.
+     * and is sure only if all of those are.
      */
     private void heedUnsaved(Doubts doubts, @Nullable Range range, Scope scope, int entry) {
         int slot = scope.slots[entry];
-        double[] values = doubts.unsavedValues(slot);
-        if (values == null || range == null || table.has(slot, SensorTable.MARKED_OUT)) {
+        Doubts.Unsaved unsaved = doubts.unsaved(slot);
+        if (unsaved == null || range == null || table.has(slot, SensorTable.MARKED_OUT)) {
             return;
         }
-        float least = scope.time.leadSeconds() * 1_000L <= ServiceOdds.MOMENT_MILLIS ? UNSAVED_MATCH : BARELY_LIKELY;
+        boolean isOfTheMoment = !unsaved.isOld() && scope.time.leadSeconds() * 1_000L <= ServiceOdds.MOMENT_MILLIS;
+        float least = isOfTheMoment ? UNSAVED_MATCH : BARELY_LIKELY;
+        long matches = unsaved.values()
+                .doubleStream()
+                .filter(value -> !Double.isNaN(value) && range.contains(value))
+                .count();
         float chance = scope.probabilities[entry];
-        for (double value : values) {
-            if (Double.isNaN(value) || !range.contains(value)) {
-                chance = Math.min(chance, BARELY_LIKELY);
-            } else if (!(chance > least)) {
-                chance = least;
-            }
+        if (matches > 0 && !(chance > least)) {
+            chance = least;
         }
-        scope.probabilities[entry] = chance;
+        scope.probabilities[entry] = matches < unsaved.values().size() ? Math.min(chance, BARELY_LIKELY) : chance;
     }
 }

@@ -1,5 +1,6 @@
 package org.harbinger.core.search;
 
+import it.unimi.dsi.fastutil.doubles.DoubleList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -98,7 +99,10 @@ final class RandomShard {
         write(10);
         Scope scope = new Scope();
         scope.setTimeInDoubt(random.nextInt(12) == 0);
-        scope.setDoubted(random.nextInt(8) == 0 ? slot -> slot % 7 == 0 ? new double[0] : null : null);
+        scope.setDoubted(
+                random.nextInt(8) == 0
+                        ? slot -> slot % 7 == 0 ? new Doubts.Unsaved(DoubleList.of(), false) : null
+                        : null);
         scope.noteRefusal(random.nextInt(table.slots()), Reason.GATEWAY_BUSY);
         ForecastTime time = new ForecastTime(NOW_MILLIS, NOW_MILLIS + (random.nextInt(8) == 0 ? 300_000 : 0));
         search.scope(query, time, timestamp, scope);

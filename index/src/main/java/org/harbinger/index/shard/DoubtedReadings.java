@@ -17,7 +17,8 @@ public final class DoubtedReadings {
     public static final DoubtedReadings NONE = new DoubtedReadings();
 
     private final LongSet places = new LongOpenHashSet(0);
-    private final Long2ObjectMap<DoubleList> valuesById = new Long2ObjectOpenHashMap<>(0);
+    private final Long2ObjectMap<DoubleList> valuesBySensor = new Long2ObjectOpenHashMap<>(0);
+    private final LongSet withOldValues = new LongOpenHashSet(0);
 
     private DoubtedReadings() {}
 
@@ -31,8 +32,12 @@ public final class DoubtedReadings {
                     return null;
                 }
                 found.places.add(keys[at]);
+                long sensor = TouchedPlaces.sensorKey(keys[at], keys[at + 1]);
                 TouchedPlaces.addValue(
-                        keys, at, found.valuesById.computeIfAbsent(keys[at + 1], _ -> new DoubleArrayList(1)));
+                        keys, at, found.valuesBySensor.computeIfAbsent(sensor, _ -> new DoubleArrayList(1)));
+                if (TouchedPlaces.isOld(keys, at)) {
+                    found.withOldValues.add(sensor);
+                }
             }
         }
         return found;
@@ -44,17 +49,21 @@ public final class DoubtedReadings {
 
     /** The same by a table's slots. Null if there are none. */
     public @Nullable Doubts bySlot(SensorTable table, Kind kind) {
-        return isEmpty() ? null : slot -> values(table, kind, slot);
+        return isEmpty() ? null : slot -> unsaved(table, kind, slot);
     }
 
-    private double @Nullable [] values(SensorTable table, Kind kind, int slot) {
-        DoubleList values = places.contains(TouchedPlaces.key(table.lat(slot), table.lon(slot)))
-                ? valuesById.get(TouchedPlaces.key(table.id(slot)))
-                : null;
+    private Doubts.@Nullable Unsaved unsaved(SensorTable table, Kind kind, int slot) {
+        long place = TouchedPlaces.key(table.lat(slot), table.lon(slot));
+        if (!places.contains(place)) {
+            return null;
+        }
+        long sensor = TouchedPlaces.sensorKey(place, TouchedPlaces.key(table.id(slot)));
+        DoubleList values = valuesBySensor.get(sensor);
         return values == null
                 ? null
-                : values.doubleStream()
-                        .map(value -> kind.accepts(value, table.capacity(slot)) ? value : Double.NaN)
-                        .toArray();
+                : new Doubts.Unsaved(
+                        DoubleArrayList.toList(values.doubleStream()
+                                .map(value -> kind.accepts(value, table.capacity(slot)) ? value : Double.NaN)),
+                        withOldValues.contains(sensor));
     }
 }

@@ -1,5 +1,6 @@
 package org.harbinger.index.shard;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.doubles.DoubleList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -11,6 +12,7 @@ import java.util.stream.Stream;
 import org.harbinger.api.Area;
 import org.harbinger.core.geo.Shape;
 import org.harbinger.core.search.EvidenceAge;
+import org.harbinger.core.search.ServiceOdds;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.shard.wire.Close;
 import org.harbinger.index.shard.wire.Command;
@@ -38,6 +40,9 @@ public final class TouchedPlaces implements LongPredicate {
 
     /** The same for either half of a value. */
     private static final long VALUE = ID << 1;
+
+    /** In an id's key: the value after it was taken more than a moment ago. */
+    private static final long OLD = 1;
 
     private final Area area;
     private @Nullable Shape shape;
@@ -91,23 +96,39 @@ public final class TouchedPlaces implements LongPredicate {
                 table,
                 pushes + observe.getDueCount(),
                 i -> i < pushes ? observe.getPushes(i).getId() : observe.getDue(i - pushes),
-                (i, slot) -> i < pushes ? newValue(table, slot, observe.getPushes(i)) : null);
+                (i, slot) -> i < pushes ? newValue(table, slot, observe.getPushes(i), observe.getAtMs()) : null);
     }
 
-    private static @Nullable Double newValue(SensorTable table, int slot, Push push) {
-        if (push.getTakenAtMs() + push.getSpanMs() + EvidenceAge.SKEW_MILLIS < table.takenAtMillis(slot)
-                && !push.getMisdated()) {
+    private static @Nullable NewValue newValue(SensorTable table, int slot, Push push, long nowMillis) {
+        if (!push.getGateway().isEmpty() && !push.getGateway().equals(table.gatewayId(slot))) {
             return null;
         }
-        return push.hasValue() ? push.getValue() : Double.NaN;
+        if (push.getMisdated()) {
+            return NewValue.NONE;
+        }
+        long knownMillis =
+                Math.max(table.takenAtMillis(slot), table.outOfServiceTime(slot).earliestMillis());
+        if (push.getTakenAtMs() + push.getSpanMs() + EvidenceAge.SKEW_MILLIS < knownMillis) {
+            return null;
+        }
+        if (!push.hasValue()) {
+            return NewValue.NONE;
+        }
+        if (push.getTakenAtMs() <= knownMillis && push.getAsOfMs() == 0) {
+            // It replaces nothing, but may leave the sensor in doubt.
+            return push.getValue() == table.value(slot) ? null : NewValue.NONE;
+        }
+        return new NewValue(push.getValue(), nowMillis - push.getTakenAtMs());
     }
 
-    private static @Nullable Double newValue(SensorTable table, int slot, Close close) {
+    private static @Nullable NewValue newValue(SensorTable table, int slot, Close close) {
         return switch (close.getEnding()) {
-            case ENDING_READING -> close.getValue();
+            case ENDING_READING -> new NewValue(close.getValue(), 0);
             case ENDING_STALE_READING ->
-                close.hasAgeMs() && close.getValue() != table.value(slot) ? close.getValue() : null;
-            case ENDING_OUT_OF_SERVICE -> Double.NaN;
+                close.hasAgeMs() && close.getValue() != table.value(slot)
+                        ? new NewValue(close.getValue(), close.getAgeMs())
+                        : null;
+            case ENDING_OUT_OF_SERVICE -> NewValue.NONE;
             default -> null;
         };
     }
@@ -130,10 +151,15 @@ public final class TouchedPlaces implements LongPredicate {
                 (i, slot) -> newValue(table, slot, outcomes.apply(i)));
     }
 
+    private record NewValue(double value, long ageMillis) {
+        /** The sensor may be left with no value. */
+        static final NewValue NONE = new NewValue(Double.NaN, 0);
+    }
+
     private interface NewValues {
-        /** NaN if the sensor said that it has no value, and null if the row tells nothing new of that. */
+        /** Null if the row tells nothing new of the sensor's value. */
         @Nullable
-        Double of(int row, int slot);
+        NewValue of(int row, int slot);
     }
 
     private static long @Nullable [] keys(SensorTable table, int count, IntFunction<String> ids, NewValues values) {
@@ -145,10 +171,10 @@ public final class TouchedPlaces implements LongPredicate {
                 return null;
             }
             keys.add(key(table.lat(slot), table.lon(slot)));
-            keys.add(key(id));
-            Double value = values.of(i, slot);
+            NewValue value = values.of(i, slot);
+            keys.add(key(id) | (value != null && value.ageMillis() > ServiceOdds.MOMENT_MILLIS ? OLD : 0));
             if (value != null) {
-                long bits = Double.doubleToLongBits(value);
+                long bits = Double.doubleToLongBits(value.value());
                 keys.add(VALUE | (bits >>> Integer.SIZE));
                 keys.add(VALUE | Integer.toUnsignedLong((int) bits));
             }
@@ -162,6 +188,16 @@ public final class TouchedPlaces implements LongPredicate {
             values.add(
                     Double.longBitsToDouble(keys[at + 2] << Integer.SIZE | Integer.toUnsignedLong((int) keys[at + 3])));
         }
+    }
+
+    /** Whether that value was taken more than a moment ago. */
+    static boolean isOld(long[] keys, int at) {
+        return (keys[at + 1] & OLD) != 0;
+    }
+
+    /** One number for the keys of a sensor's place and id, since two ids may have one key. */
+    static long sensorKey(long place, long id) {
+        return HashCommon.mix(place) ^ (id & ~OLD);
     }
 
     static long key(double lat, double lon) {

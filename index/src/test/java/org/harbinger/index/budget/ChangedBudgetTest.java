@@ -133,11 +133,15 @@ class ChangedBudgetTest {
     void shouldKeepEveryLoweredBudgetThroughAMoveOrAnOutage(String laterKind, int cutOffMinutes) {
         cluster = new TestCluster(5, 1);
         cluster.await(cluster.registry()
-                .putAll(IntStream.rangeClosed(1, 30).mapToObj(n -> numbered(n, 30)).toList()));
+                .putAll(IntStream.rangeClosed(1, 30)
+                        .mapToObj(n -> numbered(n, 30))
+                        .toList()));
         cluster.settle();
         verifyAllFor(30);
         cluster.runSeconds(1_300);
-        List<Sensor> lowered = IntStream.rangeClosed(1, 30).mapToObj(n -> numbered(laterKind, n, n)).toList();
+        List<Sensor> lowered = IntStream.rangeClosed(1, 30)
+                .mapToObj(n -> numbered(laterKind, n, n))
+                .toList();
         if (cutOffMinutes > 0) {
             cluster.sim.network().isolate(cluster.gateway("north"));
             cluster.sim.after(Duration.ofMinutes(cutOffMinutes), cluster.sim.network()::heal);
@@ -147,9 +151,10 @@ class ChangedBudgetTest {
         cluster.transmissions.clear();
         verifyAllFor(2 * 3_600, laterKind);
 
-        assertThat(lowered).allSatisfy(dock -> assertThat(mostInAnHour(cluster.transmissions.get(dock.id())))
-                .as(dock.id())
-                .isBetween(1, dock.readsPerHour()));
+        assertThat(lowered)
+                .allSatisfy(dock -> assertThat(mostInAnHour(cluster.transmissions.get(dock.id())))
+                        .as(dock.id())
+                        .isBetween(1, dock.readsPerHour()));
     }
 
     private void verifyAllFor(int seconds) {
@@ -160,7 +165,11 @@ class ChangedBudgetTest {
         Query near = TestCluster.nearby();
         for (int step = 0; step < seconds / 30; step++) {
             cluster.reply = step % 4 == 1 ? Reply.NONE : Reply.fresh(7);
-            cluster.search("s0", Query.of(kind, near.area(), near.range(), near.mode()).withThresholds(1, 0).withWaitMillis(500));
+            cluster.search(
+                    "s0",
+                    Query.of(kind, near.area(), near.range(), near.mode())
+                            .withThresholds(1, 0)
+                            .withWaitMillis(500));
             cluster.runSeconds(30);
         }
     }
@@ -170,8 +179,7 @@ class ChangedBudgetTest {
     }
 
     private static Sensor numbered(String kind, int number, int readsPerHour) {
-        return new Sensor(
-                "d" + number, kind, "north", 51.5 + number * 1e-5, -0.12, "", 0, readsPerHour, false);
+        return new Sensor("d" + number, kind, "north", 51.5 + number * 1e-5, -0.12, "", 0, readsPerHour, false);
     }
 
     private int mostInAnHour() {

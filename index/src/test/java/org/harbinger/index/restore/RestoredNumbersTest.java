@@ -47,6 +47,8 @@ class RestoredNumbersTest {
     }
 
     private long seq() {
-        return cluster.search("s0", TestCluster.nearby().withThresholds(0.9, 0)).rows().seq(0);
+        return cluster.search("s0", TestCluster.nearby().withThresholds(0.9, 0))
+                .rows()
+                .seq(0);
     }
 }

@@ -13,12 +13,12 @@ import org.harbinger.api.Query;
 import org.harbinger.api.Reason;
 import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
-import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.Test;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.metadata.ApiKey;
 import org.harbinger.runtime.FairQueue;
 import org.harbinger.runtime.Loop;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -48,12 +48,14 @@ class PressedSearchTest {
     void shouldSayThatItDidNotWait(boolean pressed, @Nullable Reason reason) {
         Sensor dock = cluster.register(1).getFirst();
         cluster.runSeconds(700);
-        cluster.await(cluster.registry().push(List.of(PushedReading.of(dock.id(), 5, cluster.sim.nowMillis() - 600_000)), ""));
+        cluster.await(cluster.registry()
+                .push(List.of(PushedReading.of(dock.id(), 5, cluster.sim.nowMillis() - 600_000)), ""));
         if (pressed) {
             press();
         }
 
-        Rows rows = cluster.search("s0", TestCluster.verifying(dock).withThresholds(0.9, 0.1)).rows();
+        Rows rows = cluster.search("s0", TestCluster.verifying(dock).withThresholds(0.9, 0.1))
+                .rows();
 
         assertThat(rows.label(0)).isEqualTo(pressed ? Label.UNCHECKED : Label.VERIFIED_MATCH);
         assertThat(pressed ? rows.reason(0) : null).isEqualTo(reason);
@@ -65,12 +67,14 @@ class PressedSearchTest {
         cluster.runSeconds(2);
         press();
 
-        assertThat(cluster.search("s0", query.withMaxAgeSeconds(60)).counts().verifiedMatch()).isEqualTo(1);
+        assertThat(cluster.search("s0", query.withMaxAgeSeconds(60)).counts().verifiedMatch())
+                .isEqualTo(1);
     }
 
     private void press() {
         Loop loop = cluster.queryLoop("s0");
-        cluster.await(CompletableFuture.runAsync(() -> fillAndEmpty(cluster.node().queueOf(loop)), loop));
+        cluster.await(
+                CompletableFuture.runAsync(() -> fillAndEmpty(cluster.node().queueOf(loop)), loop));
         cluster.sim.runFor(Duration.ofMillis(100));
     }
 

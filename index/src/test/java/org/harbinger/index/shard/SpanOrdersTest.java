@@ -2,36 +2,42 @@ package org.harbinger.index.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.List;
-import java.util.Optional;
-import java.util.stream.Stream;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.harbinger.api.PushedReading;
 import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.Merges;
 import org.harbinger.index.TestCluster;
-import org.harbinger.knownbugs.KnownBug;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.harbinger.index.shard.wire.Observe;
 import org.harbinger.index.shard.wire.Push;
+import org.harbinger.knownbugs.KnownBug;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Every sequence of a few pushes with exact times and with spans, repeats included, beside a plain model of which may be the latest. */
 class SpanOrdersTest {
     private static final int EXACT = -1;
     private static final List<Sent> TIMES = List.of(
-            new Sent(300, EXACT, 0), new Sent(500, EXACT, 0), new Sent(700, EXACT, 0),
-            new Sent(100, 400, 0), new Sent(150, 900, 0), new Sent(200, 600, 0), new Sent(450, 800, 0), new Sent(650, 950, 0));
+            new Sent(300, EXACT, 0),
+            new Sent(500, EXACT, 0),
+            new Sent(700, EXACT, 0),
+            new Sent(100, 400, 0),
+            new Sent(150, 900, 0),
+            new Sent(200, 600, 0),
+            new Sent(450, 800, 0),
+            new Sent(650, 950, 0));
 
     private record Sent(long from, long until, double value) {
         boolean isExact() {
@@ -101,7 +107,9 @@ class SpanOrdersTest {
                     .registry()
                     .push(
                             IntStream.range(0, docks.size())
-                                    .mapToObj(n -> orders.get(n).get(at).of(docks.get(n).id(), startMillis))
+                                    .mapToObj(n -> orders.get(n)
+                                            .get(at)
+                                            .of(docks.get(n).id(), startMillis))
                                     .toList(),
                             "");
             cluster.sim.runFor(Duration.ofMillis(random.nextInt(6)));
@@ -129,7 +137,8 @@ class SpanOrdersTest {
     }
 
     private static Map<String, String> evidenceAt(TestCluster cluster, String server) {
-        Rows rows = cluster.search(server, TestCluster.everything().withThresholds(0.9, 0)).rows();
+        Rows rows = cluster.search(server, TestCluster.everything().withThresholds(0.9, 0))
+                .rows();
         return IntStream.range(0, rows.size())
                 .boxed()
                 .collect(Collectors.toMap(
@@ -172,7 +181,8 @@ class SpanOrdersTest {
             for (Sent time : TIMES) {
                 for (double value : length == 1 ? List.of(0.0) : List.of(0.0, 9.0)) {
                     if (start.stream().noneMatch(one -> one.from == time.from && one.value != value)) {
-                        all.add(Stream.concat(start.stream(), Stream.of(new Sent(time.from, time.until, value))).toList());
+                        all.add(Stream.concat(start.stream(), Stream.of(new Sent(time.from, time.until, value)))
+                                .toList());
                     }
                 }
             }
@@ -182,10 +192,18 @@ class SpanOrdersTest {
 
     private static void push(OneDock dock, Sent one) {
         long startMillis = dock.nowMillis / 1_000 * 1_000 + 1_000;
-        Push.Builder push = Push.newBuilder().setId("s").setTakenAtMs(startMillis + one.from).setValue(one.value);
+        Push.Builder push = Push.newBuilder()
+                .setId("s")
+                .setTakenAtMs(startMillis + one.from)
+                .setValue(one.value);
         if (!one.isExact()) {
             push.setSpanMs(one.until - one.from);
         }
-        Pushes.apply(dock.state, Observe.newBuilder().setAtMs(startMillis + 2_000).addPushes(push).build());
+        Pushes.apply(
+                dock.state,
+                Observe.newBuilder()
+                        .setAtMs(startMillis + 2_000)
+                        .addPushes(push)
+                        .build());
     }
 }

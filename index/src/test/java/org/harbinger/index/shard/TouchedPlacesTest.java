@@ -87,14 +87,15 @@ class TouchedPlacesTest {
         int slot = table.add(Sensor.of("s", "river-gauge", "g", 51.5, -0.12), 1);
         Command.Builder command = Command.newBuilder();
         Observe.Builder pushes = command.getObserveBuilder();
-        pushes.addPushesBuilder().setId("s").setValue(-0.1);
+        pushes.addPushesBuilder().setId("s").setValue(-0.1).setTakenAtMs(1);
         pushes.addPushesBuilder().setId("s").setValue(7).setTakenAtMs(-3_600_000);
-        pushes.addPushesBuilder().setId("s");
-        pushes.addPushesBuilder().setId("s").setValue(9_999);
-        pushes.addPushesBuilder().setId("s").setValue(2.3);
+        pushes.addPushesBuilder().setId("s").setTakenAtMs(1);
+        pushes.addPushesBuilder().setId("s").setValue(9_999).setTakenAtMs(1);
+        pushes.addPushesBuilder().setId("s").setValue(2.3).setTakenAtMs(1);
         pushes.addDue("s");
 
-        assertThat(doubts(command).unsavedValues(slot)).containsExactly(-0.1, Double.NaN, Double.NaN, 2.3);
+        assertThat(doubts(command).unsaved(slot).values().toDoubleArray())
+                .containsExactly(-0.1, Double.NaN, Double.NaN, 2.3);
     }
 
     private Doubts doubts(Command.Builder command) {

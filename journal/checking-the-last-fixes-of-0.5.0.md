@@ -1,0 +1,1 @@
+# Checking the last fixes of 0.5.0
