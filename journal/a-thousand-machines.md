@@ -1,6 +1,6 @@
 # A thousand machines
 
-**The run was not made.** The pool that we borrow from again offered at most 500 machines. This page has the question, the rehearsals, a plan that is ready to use, and what we checked in its place.
+**The run was not made.** Again no more than 500 machines could be had. This page has the question, the rehearsals, a plan that is ready to use, and what we checked in its place.
 
 ## The question
 

@@ -11,14 +11,19 @@ Many of these are partly fixed, and the end of each file says what is left. They
 
 **Data can be lost**
 
+- [A forced recovery from a replica that missed a merge loses the donor's sensors](recovery-misses-a-merge.md)
 - [A held write without a ticket undoes a later one](held-write-without-ticket.md)
 - [A founder's old disk starts a second cluster](founders-old-disk.md)
 - [Two clusters from before there were ids can take each other's folders](clusters-without-ids.md)
+- [A lone server on an old copy of its folder gives the feed's readers no gap](old-folder-gives-no-gap.md)
+- [A server is `drained` before its files of the feed have been copied](drain-outruns-the-feed.md)
 
 **An answer can be wrong**
 
-- [A `top` that does not wait can skip a sensor that has just become a match](top-skips-a-new-match.md)
+- [A watch can miss a change just before a move or a split, and not say so](watch-misses-last-words.md)
 - [A restored cluster never looked for a storm](restored-sensors-never-patrolled.md)
+- [A push with `taken_until` could end a doubt too soon](span-ends-doubt-too-soon.md)
+- [A push that is tried again can lack a refusal](retried-push-lacks-a-refusal.md)
 - [An error that all servers shared put pushes out of order, and made ages too young](errors-that-no-server-sees.md)
 - [Ages were too young after a clock was wrong](ages-after-wrong-clocks.md)
 - [Two clusters that restore one backup in turn rest `seq` and `version` on the clock](numbers-rest-on-clock.md)
@@ -104,6 +109,7 @@ Many of these are partly fixed, and the end of each file says what is left. They
 - [A split put saved sensors on one server](split-onto-one-server.md)
 - [A split that could never finish](split-too-large.md)
 - [A stale seed lost a server, and a replacement could not join](stale-seed.md)
+- [`status` counted a merge's sensors twice](status-counts-a-merge-twice.md)
 - [A move to a full disk was never planned again](stuck-move.md)
 - [One stuck shard kept the sensors of sound shards frozen](stuck-shard-freezes-others.md)
 - [A second bad disk makes a survey's earlier answers untrue](survey-out-of-date.md)
@@ -402,6 +408,7 @@ Many of these are partly fixed, and the end of each file says what is left. They
 - [`top` in a box was out of order while readings arrived](top-in-box-out-of-order.md)
 - [`top` dropped near matches for farther, unverified ones](top-prefers-farther-unchecked.md)
 - [`top` left out matches with a strict `reject_below`](top-reject-below.md)
+- [A `top` that did not wait could skip a sensor that had just become a match](top-skips-a-new-match.md)
 - [`top` skipped a verified match after a split](top-skips-after-split.md)
 - [With `confidence=1`, `top` could skip a verified match behind a late one](top-skips-behind-late-match.md)
 - [With `confidence=1`, `top` could skip a nearer verified match](top-skips-nearer-match.md)
@@ -771,6 +778,7 @@ These were narrowed as far as we could, and the manual or the results state what
 - [Nothing named a bridge or a feed that had stopped](stopped-source-not-named.md)
 - [Lost servers return, and there is nobody to wait for](survivor-from-the-past.md)
 - [Queries that failed while servers joined](growth-refusals.md)
+- [`usage` counted more contacts than the sensors had](usage-above-the-real-contacts.md)
 
 ### Gone with arms
 
