@@ -146,6 +146,21 @@ class ReturningClusterTest {
         assertThat(contacts()).as("no read came").hasSizeGreaterThan(before);
     }
 
+    @Test
+    void shouldNotReadThroughAGatewayThatGetsItsFirstAddressUntilThatHasLeftTheOldCluster() {
+        old.await(next.admin().putGateways(List.of(Gateway.pushOnly("north"))));
+        old.await(next.registry().put(DOCK));
+        old.await(next.admin().putGateways(List.of(NORTH)));
+        int before = contacts().size();
+
+        demandFor(300, this::demandOfNext);
+        assertThat(contacts()).hasSize(before);
+
+        old.restartGateway("north");
+        demandFor(300, this::demandOfNext);
+        assertThat(contacts()).hasSizeGreaterThan(before);
+    }
+
     /** The dock is parked and paused elsewhere, so that its gateway can be deleted. Its ledger refills there. */
     @Test
     void shouldKeepTheBudgetOfASensorThatReturnsToAGatewayThatWasDeleted() {
