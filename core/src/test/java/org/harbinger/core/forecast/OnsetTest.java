@@ -50,7 +50,7 @@ class OnsetTest {
     @Test
     @KnownBug(
             value = "soon after a faintly noisy reading, unsure chances of a crossing can be 0.09 too high",
-            failsWith = "to be close to: .* by less than 0.06")
+            failsWith = "to be close to: .* by less than 0.06 but difference was 0.0[6-9]")
     void itAlsoComesTrueIfTheNoiseIsFaint() {
         noiseDegrees = 0.1;
         seed = 2;

@@ -82,7 +82,7 @@ class RetractionTest {
     @KnownBug(
             value =
                     "one slope can stand for both moves, and the keenest followers of the flood pass for those of the glitch",
-            failsWith = "to be greater than: 0.[7-9]")
+            failsWith = "^.after the glitch. Expecting actual: 0.7")
     void aTrueFloodOutlastsAGlitchOnTopOfIt() {
         Town town = calmTown(Kind.RIVER_GAUGE);
         town.weather = (_, calm) -> calm + 30;
@@ -94,7 +94,9 @@ class RetractionTest {
         show(town, 200, 0).forEach(Runnable::run);
 
         assertThat(flooded).isGreaterThan(0.75);
-        assertThat(meanChance(town, Range.atLeast(30), unread)).isGreaterThan(flooded - 0.03);
+        assertThat(meanChance(town, Range.atLeast(30), unread))
+                .as("after the glitch")
+                .isGreaterThan(flooded - 0.03);
         assertThat(meanChance(town, Range.atLeast(100), unread)).isLessThan(0.05);
     }
 

@@ -72,14 +72,16 @@ class StormTest {
     @Test
     @KnownBug(
             value = "a few dozen readings of two states leave a storm's size in doubt",
-            failsWith = "close to: 0.0 by less than 0.05")
+            failsWith = "close to: 0.0 by less than 0.05 but difference was 0.0[5-9]")
     void soItIsOverBaysInEveryTown() {
         IntStream.rangeClosed(2, 20)
                 .forEach(seed -> assertFoundAndEnded(CASES.get(0).getPayload(), seed));
     }
 
     @Test
-    @KnownBug(value = "some storms take too many sentinel reads", failsWith = "to be less than: 800")
+    @KnownBug(
+            value = "some storms take too many sentinel reads",
+            failsWith = "actual: (8|9|1[01])[0-9]{2} to be less than: 800")
     void soItIsForAirInEveryTown() {
         IntStream.rangeClosed(2, 20)
                 .forEach(seed -> assertFoundAndEnded(CASES.get(2).getPayload(), seed));

@@ -40,8 +40,8 @@ class RisingRiversTest {
 
     @Test
     @KnownBug(
-            value = "in a rise's first minutes, unsure chances are just over 0.03 off",
-            failsWith = "cases. Expecting actual: .* less than: 0.03")
+            value = "in a rise's first minutes, unsure chances are up to 0.07 off",
+            failsWith = "cases. Expecting actual: 0.0[3-6][0-9]* to be less than: 0.03")
     void unsureChancesComeTrueAsOftenAsTheySay() {
         for (int seed = 1; seed <= SEEDS; seed++) {
             assertCalibrated(seed);

@@ -23,7 +23,7 @@ class StormCalibrationTest {
     @Test
     @KnownBug(
             value = "until a district's first readings show the storm, its forecasts are those of a calm day",
-            failsWith = "less than or equal to: 0.03")
+            failsWith = "actual: 0.0[3-7][0-9]* to be less than or equal to: 0.03")
     void probabilitiesAreCalibratedInTheFirstMinute() {
         for (int seed = 1; seed <= SEEDS; seed++) {
             World town = town(seed);
