@@ -96,3 +96,12 @@ Of the 90 that stay, 76 show an open bug or need something real: a socket, a sig
 
 `feed_stays_silent_after_restore`, `gateway_list_wedges_cluster`, `gbfs_station_not_registered_again`, `one_slewing_gateway_undates_shard`, `outvoted_gateway_undates_after_power_cut`, `plain_recover_forces_sound_groups`, `reopening_revives_old_count_after_restore`, `replaced_token_resumes_gateways`, `restore_after_recovery_replaces_models`, `restore_loses_rows_of_replaced_kind`, `restore_takes_reads_of_http_device`, `sibling_ignores_fault_with_age`, `sibling_stays_out_after_fault_ends`, `unchanged_key_said_to_have_ended`.
 
+## Expected failures, and tests that assert nothing
+
+We ran all 49 expected failures, and read each one's message and the line at which it failed. None was stale, and each failed at the assertion that shows its bug.
+
+Six tests of forecasts accepted an error of any size, so a forecast could have got far worse unnoticed. They now expect about the size that they have today. One of them, in `RetractionTest`, also accepted the failure of its own set-up.
+That test misses its bound by only 0.00001, so the next change to the forecasts may pass it without a fix. The first town that fails `RisingRiversTest` is 0.066 off, where its annotation said "just over 0.03".
+
+A search of about 3,200 Java test methods found nine with no assertion of their own. Each waits for something that throws or times out if it never comes, or has its server's log checked afterwards.
+No test is disabled. Four large model checks run only with `-Dmodel.large=true`, and four assumptions skip cases that do not apply.
