@@ -149,6 +149,8 @@ def fill(cluster: Cluster, release: str) -> dict[str, str]:
         register(IDS, release)
     cluster.start(3)
     cluster.heal()
+    must("POST", "/v1/splits", {"count": 2})
+    cluster.heal()
     with open("history.csv", "w") as file:
         print("id,time,value", file=file)
         for id in FITTED:
@@ -162,16 +164,23 @@ def fill(cluster: Cluster, release: str) -> dict[str, str]:
         return sum(bool(state["reading"]) for state in look_up(READ).values()) >= 0.9 * len(READ)
 
     until(has_read, "the readings")
+    for _ in range(20):  # A model learns from how readings follow each other, at short gaps and longer ones.
+        has_read()
+        time.sleep(1)
     must("PUT", "/v1/gateways/north", {"address": GATEWAY, "reads_per_s": 50, "paused": True})
     time.sleep(8)  # For the reads that are under way.
     cluster.stop("gateway")
     if release >= "0.3.0":
         taken = time.strftime("%FT%TZ", time.gmtime())
         must("POST", "/v1/readings", [{"id": id, "value": random.randint(0, 30), "taken_at": taken} for id in PUSHED])
-    must("POST", "/v1/splits", {"count": 2})
     for id in REMOVED:
         must("DELETE", "/v1/sensors/" + id)
     register(MOVED, release, shift=0.005)
+    cluster.heal()
+    # So s3 has in a snapshot of the old release what the others have in their logs, which the new release applies.
+    cluster.stop(3, kill=True)
+    shutil.rmtree(cluster.name + "-3")
+    cluster.start(3)
     cluster.heal()
     return keys
 
@@ -261,6 +270,9 @@ def check(clusters: list[Cluster], old: str, new: str) -> None:
     cluster.run("upgrade", "finalize")
     cluster.heal()
     compare("once finalized", before, keys, set())
+    cluster.stop(*SERVERS)
+    compare_copies(cluster)  # A later split would copy the leader's rows, and so hide a difference.
+    cluster.start_all()
     register(MOVED + REMOVED[:20], release, shift=-0.005)
     must("POST", "/v1/splits", {"count": 2})
     cluster.heal()
@@ -269,7 +281,6 @@ def check(clusters: list[Cluster], old: str, new: str) -> None:
     cluster.start_all()
     compare("after more writes and a kill of all", later, keys, set())
     cluster.stop(*SERVERS)
-    compare_copies(cluster)
 
     clusters.append(cluster := Cluster(new, "second"))
     cluster.start_all()
