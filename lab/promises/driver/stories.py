@@ -137,7 +137,7 @@ def brief_change(story: Story) -> object:
     events: list[Json] = []
     path = f"/v1/watch?kind={city.STORY_KIND}&gte=5&where.story={story.id}"
     together(
-        lambda: events.extend(story.api.http.listen(path, {"X-Api-Key": story.api.keys[2]}, 5.5)[1]),
+        lambda: events.extend(story.api.http.listen(path, {"X-Api-Key": story.api.keys[2]}, 11)[1]),
         lambda: (story.push(story.line(story.moment(), value=9), story.line(story.moment(), value=2))),
     )
     began = events and events[0]["event"] == "snapshot" and events[0]["at"] < story.pushed_at
