@@ -1,6 +1,7 @@
 package org.harbinger.index.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import java.time.Duration;
 import java.util.List;
@@ -20,6 +21,7 @@ import org.harbinger.api.Query;
 import org.harbinger.api.Range;
 import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
+import org.harbinger.api.Tile;
 import org.harbinger.index.ShardReplicas;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.shard.ShardMachine;
@@ -46,6 +48,14 @@ class UnappliedPushesTest {
                     .withOwnBounds(OwnBounds.atLeast("level")),
             USUAL.withLater(LaterTime.in(Duration.ofSeconds(10))),
             USUAL.withLater(LaterTime.in(Duration.ofMinutes(30))));
+
+    /** It holds both docks. */
+    private static final Query TILE = Query.of(
+                    TestCluster.KIND, new Tile(10, 511, 340).box(), Range.atLeast(5), Mode.COUNT)
+            .withWaitMillis(0)
+            .withoutDemand()
+            .withProjection(Projection.USUAL.withGrid())
+            .withLater(LaterTime.in(Duration.ZERO));
 
     private final TestCluster cluster = new TestCluster(3, 3);
 
@@ -114,10 +124,14 @@ class UnappliedPushesTest {
                         new NetworkConditions(Duration.ofMillis(30), Duration.ZERO, 0, 0, 0, Duration.ZERO));
         var pushed = cluster.node(leader).registry().push(one.unapplied.apply(now), one.gateway);
         assertThat(cluster.sim.runUntil(pushed::isDone, Duration.ofSeconds(5))).isTrue();
+        var tile = cluster.startSearch(follower, TILE);
         List<Answer> between = ask(follower);
         cluster.runSeconds(1);
         List<Answer> after = ask(follower);
 
+        assertThat(cluster.await(tile).counts()).isEqualTo(between.getFirst().counts());
+        assertThat(cluster.await(tile).extras().grid().expectedMatches())
+                .isCloseTo(between.getFirst().expectedMatches(), within(0.01));
         for (int n = 0; n < LISTINGS.size(); n++) {
             Rows rows = between.get(n).rows();
             assertThat(between.get(n).complete()).isTrue();
