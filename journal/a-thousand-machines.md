@@ -49,7 +49,7 @@ lab/spread scenarios/harborline-spread.yaml --hosts hosts.txt --me N --servers 5
 ## The refusal
 
 We asked once for those 1,000 machines, and were told that clusters of over 500 were not available. We had settled beforehand to run a smaller cluster only if it had more than 500, since a second run on 500 would cost about 400 core-hours and still not answer the question.
-So the question and the first two smaller ones stay open. **Crews have never run on more than twenty real servers.**
+So the question and the first two smaller ones stay open. **Crews have never run on more than [24 real servers](scale-of-this-release.md).**
 
 ## The whole scenario in simulation
 

@@ -103,7 +103,22 @@ At 100,000 the busiest crew sent twice the bytes of the least busy, and held 17%
 
 ## The last runs
 
-Three clusters of d9335d6b ran side by side, with a new seed. [The results](../docs/results/scale.md#twenty-million-sensors) have their figures. They kept the promises, and **were much worse than the third run:** 80% of 100,000 a second were whole, where all had been.
+Three clusters of d9335d6b ran side by side, with a new seed (40207). They played `region-faults` and then stages, and the third had five servers and [a quarter of the region](../docs/results/scale.md#beside-five-servers). The hosts withheld a mean of 0.45 and 0.7 cores from each machine, and up to 2.4 from some.
+
+| | Machines of four cores | Four cores of six |
+|---|---|---|
+| Loading the sensors with their models; settling | 297 s; 11 s | 296 s; 11 s |
+| Offered through the Java client during the faults, a second | 50,000 | 100,000 |
+| Answered whole: in all; outside faults. The target is 99.9%. | 97.9%; 98.9% | 80%; 80% |
+| No-wait p50 / p99 | 21 / 252 ms | 18 / 433 ms |
+| The network's own round trip, p50 / p99 | 5.5 / 57 ms | 4.3 / 56 ms |
+| Highest later stage that was 99.9% whole, with its no-wait p99 | 50,000; 188 ms | 50,000; 88 ms. The next was 100,000. |
+| Most answered in a second: Java client; plain HTTP to any server | 71,000; 36,000 | 102,000; 57,000 |
+| Cores that the servers used during the faults | 40 | 52 |
+| Violations of the promises, in over 40 million cases | None | None |
+| Gates failed | `abstaining`, and `tails` for bays | Those, and `verification` |
+
+They kept the promises, and **were much worse than the third run:** 80% of 100,000 a second were whole, where all had been.
 The seed, the hosts and the build had all changed, and we did not separate them. These are the causes that we saw.
 
 1. **The busiest crew was full while the others had room.** On four-core machines its servers sent 73 to 91 MB a second each, and the other crews' about 30. Yet it held only 14% fewer sensors.
@@ -113,7 +128,7 @@ The seed, the hosts and the build had all changed, and we did not separate them.
 
 In the run with four cores of six, the server that was killed for 10 s was not back 31 s after the kill. Its groups dropped it and took it back, in about 170 steps.
 
-All these runs together cost 399 core-hours.
+All these runs together cost 399 core-hours. [Later runs](scale-of-this-release.md) checked the answers at 100,000 a second.
 
 ## What is left
 
