@@ -69,6 +69,8 @@ The first attempt would have refused two harmless things, and `FairQueueTest` no
 - **What piled up during a stall** also fills a pool at once, and keeps it full. So a line that has just run nothing for 0.1 s keeps its 2.5 s. A flood that hits an idle app's line gets them too.
 - **A batch job** fills its small pool at once, and has no queue that grows. So a line of under 256 jobs keeps its 2.5 s.
 
+[An independent check](checking-the-last-fixes-of-0.5.0.md#herds) found a third: a herd whose searches go on to wait for sensors. A line whose steps are draining now keeps its 2.5 s.
+
 The cost that remains: a burst of several times capacity, which is larger than its caller's pool, can be refused after 0.5 s where it might have been answered 2 s late.
 
 ### Not built
