@@ -87,7 +87,7 @@ Each was compared with 3c08a826, case by case, for all that needs no arms.
 |---|---|---|
 | `OldDemandTest` | Stricter: the demand must be exactly 0 | Tiny stakes never fade |
 | `SharedEndpointTest` | As strict | Message ids come round at once, under one token |
-| `ObserveTest` | `CoapLinkTest` has its cases for plain reads, and `DeviceRadioTest` the rest | One token for all; any acknowledgement is taken; an empty one ends the read |
+| `ObserveTest` | `CoapLinkTest` has its cases for plain reads, `DeviceRadioTest` the error code, and `FieldGatewayTest` the changed list | One token for all; any acknowledgement is taken; an empty one ends the read |
 | `GatewayWriteTest` | **It passed by the simulation's credentials alone.** `ReturningClusterTest` now has the case with one set of credentials. | A gateway serves any cluster. Only the new case fails. |
 | `LoweredBudgetTest`, `GatewayChangeBudgetTest` | As strict, in `ChangedBudgetTest` | None was planted for the cases that replaced these |
 | `LoweredBudgetOnALossyRadioTest` | The restores were as strict. **It lacked the gateway that is cut off, and moved only two budgets to another shard.** Both are added, for all 30 budgets. | A restore spends nothing; every budget is charged as 30 |
