@@ -25,6 +25,7 @@ So the dock is unchecked, and keeps the probability from its earlier reading. Th
 | Is a match, and the search asks about over 20 s ahead | At least 0.51 | One reading makes nothing sure that far ahead. |
 | Is no match, or is "out of service" | At most 0.51 | The leader may still show the earlier match, so it keeps its place in `top`. But no count or group may be sure because of it. The old code was. |
 | Is a match, and was taken over 20 s ago | At least 0.51 | Nor does an old reading make the present sure. |
+| Is a match with an `as_of`, and is no later than the sensor's reading or closure | At least 0.51 | It may be a correction or a reopening, and may be out of date. |
 | Is a push from the future, or is no later than the sensor's reading and differs | At most 0.51 | It replaces nothing, but may leave the sensor in doubt. |
 | Is an outdated push, one under another gateway's key, a stored sample that repeats, or no reply | As before | It changes nothing. |
 

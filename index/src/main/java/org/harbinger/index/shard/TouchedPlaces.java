@@ -108,17 +108,22 @@ public final class TouchedPlaces implements LongPredicate {
         }
         long knownMillis =
                 Math.max(table.takenAtMillis(slot), table.outOfServiceTime(slot).earliestMillis());
-        if (push.getTakenAtMs() + push.getSpanMs() + EvidenceAge.SKEW_MILLIS < knownMillis) {
+        // A reopening takes back a closure that is later than its own count.
+        long bindingMillis = push.getReopens() ? table.takenAtMillis(slot) : knownMillis;
+        if (push.getTakenAtMs() + push.getSpanMs() + EvidenceAge.SKEW_MILLIS < bindingMillis) {
             return null;
         }
         if (!push.hasValue()) {
             return NewValue.NONE;
         }
-        if (push.getTakenAtMs() <= knownMillis && push.getAsOfMs() == 0) {
-            // It replaces nothing, but may leave the sensor in doubt.
-            return push.getValue() == table.value(slot) ? null : NewValue.NONE;
+        if (push.getTakenAtMs() > knownMillis) {
+            return new NewValue(push.getValue(), nowMillis - push.getTakenAtMs());
         }
-        return new NewValue(push.getValue(), nowMillis - push.getTakenAtMs());
+        if (push.getAsOfMs() != 0) {
+            return NewValue.perhaps(push.getValue());
+        }
+        // It replaces nothing, but may leave the sensor in doubt.
+        return push.getValue() == table.value(slot) ? null : NewValue.NONE;
     }
 
     private static @Nullable NewValue newValue(SensorTable table, int slot, Close close) {
@@ -154,6 +159,11 @@ public final class TouchedPlaces implements LongPredicate {
     private record NewValue(double value, long ageMillis) {
         /** The sensor may be left with no value. */
         static final NewValue NONE = new NewValue(Double.NaN, 0);
+
+        /** Only {@link Restatements} can tell whether it will be taken, so it makes nothing surer than an old value does. */
+        static NewValue perhaps(double value) {
+            return new NewValue(value, Long.MAX_VALUE);
+        }
     }
 
     private interface NewValues {
