@@ -6,16 +6,22 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.harbinger.api.Answer;
+import org.harbinger.api.AskedSensor;
 import org.harbinger.api.Mode;
+import org.harbinger.api.Projection;
 import org.harbinger.api.PushedReading;
 import org.harbinger.api.Query;
 import org.harbinger.api.Sensor;
+import org.harbinger.api.Tile;
 import org.harbinger.index.Merges;
 import org.harbinger.index.TestCluster;
 import org.harbinger.sim.Machine;
@@ -81,6 +87,69 @@ class MergesUnderFaultsTest {
         assertThat(cluster.status().sensors()).isEqualTo(SENSORS);
         assertThat(reader.catchUp().gaps).isEmpty();
         assertThat(reader.names()).doesNotHaveDuplicates().containsAll(saved);
+    }
+
+    /** Each sensor moves on a ring of its own around the centre. None has a reading, so they always rank by their numbers. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void shouldRankGroupAndFindEverySensorOnce(long seed) {
+        cluster = seed % 2 == 0 ? TestCluster.withThreeCopies(seed, 7) : new TestCluster(seed, 5);
+        random = new Random(seed);
+        cluster.sim.onHalt(halt -> faults.add(halt.getMessage() + " " + halt.getCause()));
+        cluster.await(cluster.registry().putAll(IntStream.range(0, SENSORS).mapToObj(this::onRing).toList()));
+        cluster.settle();
+
+        for (int step = 0; step < 3_000; step++) {
+            String server = anyServer();
+            if (step % 400 == 100) {
+                strike();
+            } else if (step % 40 == 0) {
+                Merges.beginAny(cluster, server, random);
+            } else {
+                cluster.node(server).registry().put(onRing(random.nextInt(40)));
+                askInAnotherForm(anyServer());
+            }
+            cluster.sim.runFor(Duration.ofMillis(15));
+            assertThat(faults).isEmpty();
+        }
+
+        assertThat(wholeAnswers).isGreaterThan(500);
+    }
+
+    private Sensor onRing(int number) {
+        double degrees = (1_000 + 20 * number) / 111_195.0;
+        double angle = random.nextDouble(2 * Math.PI);
+        double lon = -0.125 + degrees * Math.cos(angle) / Math.cos(Math.toRadians(51.5));
+        return new Sensor("d" + number, TestCluster.KIND, "north", 51.5 + degrees * Math.sin(angle), lon, "", 0, 0, false)
+                .withAttributes(Map.of("block", "b" + number % 5));
+    }
+
+    private void askInAnotherForm(String server) {
+        int limit = 1 + random.nextInt(40);
+        List<String> first = IntStream.range(0, limit).mapToObj(n -> "d" + n).toList();
+        Query near = TestCluster.nearby();
+        switch (random.nextInt(5)) {
+            case 0 -> expect(server, near.withMode(Mode.TOP).withLimit(limit), TestCluster::ids, first);
+            case 1 -> expect(server, near.withLimit(limit).withMode(Mode.ANY), TestCluster::ids, first);
+            case 2 -> {
+                Query byId = Query.byId(first.stream().map(id -> AskedSensor.of(id, near.range())).toList());
+                expect(server, byId.withWaitMillis(0), TestCluster::ids, first);
+            }
+            case 3 -> expect(server, near.withMode(Mode.GROUPS).withGroupBy("block"), answer -> answer.counts().inScope(), SENSORS);
+            default -> {
+                Query tile = TestCluster.everything().withArea(new Tile(8, 127, 85).box()).withMode(Mode.COUNT).withProjection(Projection.USUAL.withGrid());
+                expect(server, tile, answer -> answer.counts().inScope(), SENSORS);
+            }
+        }
+    }
+
+    private <T> void expect(String server, Query query, Function<Answer, T> shown, T expected) {
+        cluster.startSearch(server, query).thenAccept(answer -> {
+            if (answer.complete() && !shown.apply(answer).equals(expected)) {
+                faults.add(query + " gave " + shown.apply(answer) + " at " + cluster.sim);
+            }
+            wholeAnswers += answer.complete() ? 1 : 0;
+        });
     }
 
     private void act(String server, Sensor sensor) {
