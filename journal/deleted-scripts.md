@@ -1,6 +1,6 @@
 # The scripts of fixed bugs that were deleted
 
-Before release 0.5.0, 210 of the 300 scripts in `lab/bugs` were deleted. [The page on structure](structure-before-0.5.0.md#the-scripts-of-bugs) says why, and how they were chosen.
+Before release 0.5.0, 210 of the 300 scripts in `lab/bugs` were deleted. One has been [put back](checking-the-structure-of-0.5.0.md#the-deleted-scripts). [The page on structure](structure-before-0.5.0.md#the-scripts-of-bugs) says why, and how they were chosen.
 This page gives the test that holds each one's bug now.
 
 Commit adb4a9b2 has them all. Where the journal writes a path as `adb4a9b2:lab/bugs/writes/earlier_push_replaces_read.py`, `git show` takes it as it stands. To run one, check out that commit's `lab/bugs`, since some of the helpers went with them.
@@ -36,7 +36,6 @@ Commit adb4a9b2 has them all. Where the journal writes a path as `adb4a9b2:lab/b
 | `bridge_blocked_without_gateways` | `MqttRestartsTest.onlyAnEmptyClusterTellsTheBridgeToKeepItsReadings` |
 | `bridge_drops_dated_after_will` | `MessageReaderTest.aTimeInWholeSecondsFollowsAnUndatedMessageOfThatSecond`, `RestatedReadingsTest.aLaterPushSettlesADisputeBetweenAWillAndAWholeSecond` |
 | `bridge_drops_fault_after_backlog` | `MessageReaderTest.aFaultThatIsBarelyLateHoldsAsOfItsArrival` |
-| `bridge_drops_undated_after_dated` | `ConnectionPartsTest.aMessageWithNoTimeStaysAfterADatedOneUnlessThatIsFarAhead` |
 | `bridge_held_fault_lets_old_value_win` | `RestatementsTest.aBacklogWithAFaultDoesNotUndoALaterClosure` |
 | `bridge_held_uplink_ends_fault` | `RestatedReadingsTest.anEarlierValueThatDoesNotReopenOnlyPutsAClosureInDoubt` |
 | `bridge_held_uplink_undoes_later` | `MessageReaderTest.anUplinkThatWasSurelyHeldBackClaimsNoLaterTime` |

@@ -1,6 +1,6 @@
 # A message with no time was dropped just after a dated one
 
-**Found by** an independent check of the fixes to the connectors: `adb4a9b2:lab/bugs/connectors/bridge_drops_undated_after_dated.py`. No release had it.
+**Found by** an independent check of the fixes to the connectors: `lab/bugs/connectors/bridge_drops_undated_after_dated.py`. No release had it.
 
 **How it showed.** Docks sent a dated count, and 0.3 s later an undated fault. About two thirds went on matching.
 

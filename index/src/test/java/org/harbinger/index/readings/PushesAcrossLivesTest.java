@@ -153,13 +153,15 @@ class PushesAcrossLivesTest {
         assertThat(push(broken ? value : out).answeredOutOfService()).isEqualTo(broken);
     }
 
-    @Test
-    void shouldTakeNoPushFromWhereARestoredIdWasBeforeItsRemoval() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldTakeNoPushFromWhereARestoredIdWasBeforeItsRemoval(boolean asAnotherKind) {
         cluster.await(cluster.registry().put(dock(51.5)));
         cluster.settle();
         push(PushedReading.of("d", 0, cluster.sim.nowMillis()));
         List<BackedUp> saved = cluster.listAll().stream().map(BackedUp::of).toList();
-        cluster.await(cluster.registry().put(dock(51.55)));
+        Sensor monitor = new Sensor("d", "air-monitor", "north", 51.5, -0.12, "", 0, 0, false);
+        cluster.await(cluster.registry().put(asAnotherKind ? monitor : dock(51.55)));
         cluster.runSeconds(2);
         PushedReading elsewhere = PushedReading.of("d", 40, cluster.sim.nowMillis());
         push(elsewhere);

@@ -161,7 +161,9 @@ class RestatedReadingsTest {
 
     @Test
     void anAsOfThatIsFarAheadSavesNothing() {
-        cluster.await(cluster.registry().push(List.of(said("d", 20, 900, 1_010)), ""));
+        assertThat(cluster.await(cluster.registry().push(List.of(said("d", 20, 900, 1_010)), "")).refused())
+                .singleElement()
+                .satisfies(row -> assertThat(row.refusal()).hasMessageContainingAll("as_of", PushedReading.IS_AHEAD));
 
         assertThat(cluster.await(cluster.registry().get("d")).reading()).isNull();
     }
