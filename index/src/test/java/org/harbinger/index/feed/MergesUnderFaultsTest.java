@@ -96,7 +96,8 @@ class MergesUnderFaultsTest {
         cluster = seed % 2 == 0 ? TestCluster.withThreeCopies(seed, 7) : new TestCluster(seed, 5);
         random = new Random(seed);
         cluster.sim.onHalt(halt -> faults.add(halt.getMessage() + " " + halt.getCause()));
-        cluster.await(cluster.registry().putAll(IntStream.range(0, SENSORS).mapToObj(this::onRing).toList()));
+        cluster.await(cluster.registry()
+                .putAll(IntStream.range(0, SENSORS).mapToObj(this::onRing).toList()));
         cluster.settle();
 
         for (int step = 0; step < 3_000; step++) {
@@ -120,7 +121,8 @@ class MergesUnderFaultsTest {
         double degrees = (1_000 + 20 * number) / 111_195.0;
         double angle = random.nextDouble(2 * Math.PI);
         double lon = -0.125 + degrees * Math.cos(angle) / Math.cos(Math.toRadians(51.5));
-        return new Sensor("d" + number, TestCluster.KIND, "north", 51.5 + degrees * Math.sin(angle), lon, "", 0, 0, false)
+        return new Sensor(
+                        "d" + number, TestCluster.KIND, "north", 51.5 + degrees * Math.sin(angle), lon, "", 0, 0, false)
                 .withAttributes(Map.of("block", "b" + number % 5));
     }
 
@@ -132,12 +134,22 @@ class MergesUnderFaultsTest {
             case 0 -> expect(server, near.withMode(Mode.TOP).withLimit(limit), TestCluster::ids, first);
             case 1 -> expect(server, near.withLimit(limit).withMode(Mode.ANY), TestCluster::ids, first);
             case 2 -> {
-                Query byId = Query.byId(first.stream().map(id -> AskedSensor.of(id, near.range())).toList());
+                Query byId = Query.byId(first.stream()
+                        .map(id -> AskedSensor.of(id, near.range()))
+                        .toList());
                 expect(server, byId.withWaitMillis(0), TestCluster::ids, first);
             }
-            case 3 -> expect(server, near.withMode(Mode.GROUPS).withGroupBy("block"), answer -> answer.counts().inScope(), SENSORS);
+            case 3 ->
+                expect(
+                        server,
+                        near.withMode(Mode.GROUPS).withGroupBy("block"),
+                        answer -> answer.counts().inScope(),
+                        SENSORS);
             default -> {
-                Query tile = TestCluster.everything().withArea(new Tile(8, 127, 85).box()).withMode(Mode.COUNT).withProjection(Projection.USUAL.withGrid());
+                Query tile = TestCluster.everything()
+                        .withArea(new Tile(8, 127, 85).box())
+                        .withMode(Mode.COUNT)
+                        .withProjection(Projection.USUAL.withGrid());
                 expect(server, tile, answer -> answer.counts().inScope(), SENSORS);
             }
         }

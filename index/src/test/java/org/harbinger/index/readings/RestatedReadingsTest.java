@@ -161,7 +161,8 @@ class RestatedReadingsTest {
 
     @Test
     void anAsOfThatIsFarAheadSavesNothing() {
-        assertThat(cluster.await(cluster.registry().push(List.of(said("d", 20, 900, 1_010)), "")).refused())
+        assertThat(cluster.await(cluster.registry().push(List.of(said("d", 20, 900, 1_010)), ""))
+                        .refused())
                 .singleElement()
                 .satisfies(row -> assertThat(row.refusal()).hasMessageContainingAll("as_of", PushedReading.IS_AHEAD));
 

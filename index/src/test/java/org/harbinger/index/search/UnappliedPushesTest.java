@@ -93,12 +93,20 @@ class UnappliedPushesTest {
                 new Case("the same, newest first", empty, now -> List.of(bikes(0, now), bikes(20, now - 1))),
                 new Case("a late push", empty, now -> List.of(bikes(20, now - 2_501))),
                 new Case("a late push before a closure", closed, now -> List.of(bikes(20, now - 2_501))),
-                new Case("a late statement", empty, now -> List.of(bikes(20, now - 2_501).asOf(now))),
+                new Case(
+                        "a late statement",
+                        empty,
+                        now -> List.of(bikes(20, now - 2_501).asOf(now))),
                 new Case(
                         "a reopening with an earlier count",
-                        now -> List.of(bikes(20, now - 15_001).asOf(now - 14_000), PushedReading.outOfService(DOCK, now - 1_501).asOf(now - 1_000)),
+                        now -> List.of(
+                                bikes(20, now - 15_001).asOf(now - 14_000),
+                                PushedReading.outOfService(DOCK, now - 1_501).asOf(now - 1_000)),
                         now -> List.of(bikes(20, now - 15_001).asOf(now).reopening())),
-                new Case("a span around the reading", empty, now -> List.of(bikes(20, now - 2_501).takenUntil(now))),
+                new Case(
+                        "a span around the reading",
+                        empty,
+                        now -> List.of(bikes(20, now - 2_501).takenUntil(now))),
                 new Case("a second value for one time", empty, full),
                 new Case("a push from the future", empty, now -> List.of(bikes(20, now + 60_000))),
                 new Case("a push from yesterday", none, now -> List.of(bikes(20, now - 86_400_000))),

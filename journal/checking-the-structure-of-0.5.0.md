@@ -1,0 +1,3 @@
+# Checking the structure of 0.5.0
+
+## The deleted scripts
