@@ -68,4 +68,4 @@ The slower calibration nearly removed the pooled bias, but not a single town's e
 
 On 16 new towns in the rig, a draft of [the storm's new budget and cache](../storms-in-proportion.md) took the mean from 0.044 to 0.034, with 11 towns still over 0.03. With no turn held back it was 0.041, so that rule is not the cause here.
 
-[Earlier news of a turn](../following-a-front.md) took the pooled error of six storms' first minute from 0.021 to 0.008, and of their middle from 0.030 to 0.021. On four new storms only the middle was better. Single towns still miss the test's limit.
+[Earlier news of a turn](../following-a-front.md) took the pooled error of six storms' first minute from 0.021 to 0.008, and of their middle from 0.030 to 0.021. On four new storms only the middle was better. Single towns still miss the test's limit. In 0.5.0 the first that does so is 0.066 off.

@@ -13,4 +13,4 @@
 ## A cause
 
 The controller knew that it was overspending, and [was too slow to put that right](../gates-in-any-city.md). It is now three times as quick. Of six towns in the rig, two failed a gate before and none after.
-The test's seven towns still do not all pass, and we did not look at which gate fails now.
+The test's seven towns still do not all pass, and it stops at the first that fails. In 0.5.0 that one misses `slices`, with 0.68% false matches among the least-asked docks, where 0.60% is allowed.
