@@ -3,6 +3,7 @@
 
 usage, as root: unshare -n sh -c 'ip link set lo up && lab/upgrade_data.py OLD_BIN_HARBINGER NEW_BIN_HARBINGER NEW_DIR'
 It exits with 1 if anything came back changed, or if the three servers' copies differ. It takes about five minutes.
+From 47b4fe5 it may name a few models, which is a known issue.
 """
 
 import base64
