@@ -87,12 +87,12 @@ That test makes no `top` search and no watch. `top` uses the same `MoveWatch`, a
 
 ## The scripts of bugs
 
-`lab/bugs` had 300 scripts. The suite runs only those of open bugs, all of them took an hour, and each change to a command meant mending some. 210 were deleted, and [a list](deleted-scripts.md) gives each one's test.
+`lab/bugs` had 300 scripts. The suite runs only those of open bugs, all of them took an hour, and each change to a command meant mending some. 210 were deleted, and 61 of those were later [put back](deleted-scripts.md#put-back). [A list](deleted-scripts.md) gives each other one's test.
 
 A script went only if a test method exists today for its bug, and is no expected failure. For most, the bug's page names the test, and we compared the script's claim with the test's name.
 We read the bodies of ten tests that stand for several scripts or whose names say little. We did not put the bugs back to see the tests fail. A few of the tests are no simulations: they start a server or a client in the test's own process.
 
-Of the 90 that stay, 76 show an open bug or need something real: a socket, a signal, a heap, a full disk, a broker, a proxy, GDAL or an old release. For the other 14 we found no test that surely covers the bug:
+Of the 90 that stayed at first, 76 show an open bug or need something real: a socket, a signal, a heap, a full disk, a broker, a proxy, GDAL or an old release. For the other 14 we found no test that surely covers the bug:
 
 `feed_stays_silent_after_restore`, `gateway_list_wedges_cluster`, `gbfs_station_not_registered_again`, `one_slewing_gateway_undates_shard`, `outvoted_gateway_undates_after_power_cut`, `plain_recover_forces_sound_groups`, `reopening_revives_old_count_after_restore`, `replaced_token_resumes_gateways`, `restore_after_recovery_replaces_models`, `restore_loses_rows_of_replaced_kind`, `restore_takes_reads_of_http_device`, `sibling_ignores_fault_with_age`, `sibling_stays_out_after_fault_ends`, `unchanged_key_said_to_have_ended`.
 

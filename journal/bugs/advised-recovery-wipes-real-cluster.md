@@ -2,7 +2,7 @@
 
 **Found by** an independent check of recovery.
 
-**How it showed.** Two servers that had been written off and removed started while the real cluster was out of reach. `status` advised a recovery there. Afterwards the real cluster set its data aside. `adb4a9b2:lab/bugs/recovery/advised_recovery_wipes_real_cluster.py` shows it.
+**How it showed.** Two servers that had been written off and removed started while the real cluster was out of reach. `status` advised a recovery there. Afterwards the real cluster set its data aside. `lab/bugs/recovery/advised_recovery_wipes_real_cluster.py` shows it.
 
 **Cause.** The epoch comes from the wall clock, and any higher epoch wrote a server off.
 

@@ -1,6 +1,6 @@
 # A flood that was pushed in batches was forgotten
 
-**Found by** an independent check of the forecast fixes: `adb4a9b2:lab/bugs/labels/batched_pushes_erase_flood.py`. It came with [the plainer hypothesis](../unseen-turns.md), and was in no release.
+**Found by** an independent check of the forecast fixes: `lab/bugs/labels/batched_pushes_erase_flood.py`. It came with [the plainer hypothesis](../unseen-turns.md), and was in no release.
 
 **How it showed.** A third of 160 gauges had pushed a sudden rise, in requests of 100 s each. In one fleet of four, most of the others were rejected.
 

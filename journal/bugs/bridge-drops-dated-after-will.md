@@ -1,6 +1,6 @@
 # A device that came back within a second stayed out of service
 
-**Found by** an independent check of the clients and connectors: `adb4a9b2:lab/bugs/connectors/bridge_drops_dated_after_will.py`.
+**Found by** an independent check of the clients and connectors: `lab/bugs/connectors/bridge_drops_dated_after_will.py`.
 
 **How it showed.** 15 of 20 working docks had probability 0.
 

@@ -1,6 +1,6 @@
 # A ChirpStack uplink through a radio gateway with a slow clock is dropped in silence, so a flood is missed
 
-An independent check found it on real processes, and `adb4a9b2:lab/bugs/connectors/bridge_slow_radio_gateway.py` shows it. The cause comes from reading the code.
+An independent check found it on real processes, and `lab/bugs/connectors/bridge_slow_radio_gateway.py` shows it. The cause comes from reading the code.
 
 **Promise:** P111, P22. docs/sensors/mqtt.md does state that the earlier time counts, but not this effect.
 

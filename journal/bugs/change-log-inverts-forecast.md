@@ -1,6 +1,6 @@
 # A log of stays of similar length inverted its kind's forecasts
 
-**Found by** an independent check of labels: `adb4a9b2:lab/bugs/labels/change_log_inverts_forecast.py`.
+**Found by** an independent check of labels: `lab/bugs/labels/change_log_inverts_forecast.py`.
 
 **How it showed.** 300 pumps ran and rested for 20 to 40 minutes. After an import of their changes, 279 of 286 sure labels were wrong.
 

@@ -1,6 +1,6 @@
 # A cut-off server's 401 made clients give up for good
 
-**How it showed.** An independent check of the clients found it (`adb4a9b2:lab/bugs/clients/cut_off_server_ends_clients.py`). A key got a new secret while one server was cut off. Searches, pushes and watches that reached that server ended, though two others would have served them.
+**How it showed.** An independent check of the clients found it (`lab/bugs/clients/cut_off_server_ends_clients.py`). A key got a new secret while one server was cut off. Searches, pushes and watches that reached that server ended, though two others would have served them.
 
 **Cause.** The server gave a final refusal from a copy of the metadata that it knew it could not confirm.
 

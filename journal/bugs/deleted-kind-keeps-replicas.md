@@ -1,6 +1,6 @@
 # A deleted kind's replicas were rebuilt without end
 
-**Found by** an independent check of the operator's tools, with `adb4a9b2:lab/bugs/recovery/deleted_kind_keeps_replicas.py`.
+**Found by** an independent check of the operator's tools, with `lab/bugs/recovery/deleted_kind_keeps_replicas.py`.
 
 **How it showed.** One check of `/readyz?caught_up=true` in 15 failed, and after many deletions no new kind fitted in the heap.
 

@@ -1,6 +1,6 @@
 # An empty server followed a void recovery
 
-**Found by** an independent check of the fixes for rival histories: `adb4a9b2:lab/bugs/recovery/empty_server_joins_void_history.py`.
+**Found by** an independent check of the fixes for rival histories: `lab/bugs/recovery/empty_server_joins_void_history.py`.
 
 **How it showed.** A removed server was recovered, and kept running. A real server then got a new disk, and followed that one against most of its seeds. The cluster was left with two copies.
 

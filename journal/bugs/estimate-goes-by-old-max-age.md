@@ -1,6 +1,6 @@
 # For up to a second, an estimate has no `doubt` about evidence that is older than its kind's `max_age_s`
 
-An independent check found it on real processes, and `adb4a9b2:lab/bugs/searches/estimate_goes_by_old_max_age.py` shows it.
+An independent check found it on real processes, and `lab/bugs/searches/estimate_goes_by_old_max_age.py` shows it.
 
 **Promise:** P31 (docs/apps/search.md, "Look up one sensor": `doubt` says when a search would not trust the forecast), and P80 (a change to a kind gets its 200 once every shard uses it).
 

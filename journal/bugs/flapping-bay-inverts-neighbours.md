@@ -1,6 +1,6 @@
 # One flapping bay inverted its neighbours' forecasts
 
-**Found by** an independent check of labels: `adb4a9b2:lab/bugs/labels/flapping_bay_inverts_neighbours.py`.
+**Found by** an independent check of labels: `lab/bugs/labels/flapping_bay_inverts_neighbours.py`.
 
 **How it showed.** 100 bays pushed each change, and one more flipped every 15 minutes. After three weeks, the likelier side was wrong for about 70.
 

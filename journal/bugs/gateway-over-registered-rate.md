@@ -1,6 +1,6 @@
 # A gateway transmitted several times its registered rate
 
-**Who found it.** An independent check of 0.3.0, with `adb4a9b2:lab/bugs/record/gateway_over_registered_rate.py` and `adb4a9b2:lab/bugs/connectors/gateway_exceeds_registered_rate.py`.
+**Who found it.** An independent check of 0.3.0, with `lab/bugs/record/gateway_over_registered_rate.py` and `adb4a9b2:lab/bugs/connectors/gateway_exceeds_registered_rate.py`.
 
 **How it showed.** Registered at 2 a second and asked by 16 shards, it made 16 reads in a second and 28 in five. At 20 a second with four kinds, it made 40 to 50.
 

@@ -1,6 +1,6 @@
 # Watches stayed blind after their scopes grew
 
-**Found by** an independent check of 0.3.0 on real servers: `adb4a9b2:lab/bugs/limits/grown_watches_stay_blind.py`.
+**Found by** an independent check of 0.3.0 on real servers: `lab/bugs/limits/grown_watches_stay_blind.py`.
 
 **How it showed.** 8,000 gauges were added under an app's 100 watches. All of them said `complete: false` for good, on an idle server, and missed a flood.
 

@@ -1,6 +1,6 @@
 # A log of changes with a heartbeat inverted its kind's forecasts
 
-**Found by** an independent check of labels: `adb4a9b2:lab/bugs/labels/heartbeat_log_inverts_forecast.py`.
+**Found by** an independent check of labels: `lab/bugs/labels/heartbeat_log_inverts_forecast.py`.
 
 **How it showed.** After an import of 300 bays' changes, with a heartbeat every three hours, the likelier side was wrong for 285. Messages that were logged twice did the same.
 

@@ -7,7 +7,7 @@
 **Fix.** Under a known name any text counts. But `signal` is as often a strength in dBm, so two numbers tell quantities apart only by the stricter rule for unknown names: both series keep a steady pace side by side. Under `_field` any difference counts.
 
 **What failed first.** A `measurement` column that repeats the value was refused for a tide, whose every level comes back at a steady pace. A copy of the value is now no label.
-Judging that row by row hid a channel 1 whose values were sometimes 1, as `adb4a9b2:lab/bugs/connectors/history_mixes_channel_that_equals_value.py` showed. So it holds only if fewer than eight of a sensor's rows differ from their values.
+Judging that row by row hid a channel 1 whose values were sometimes 1, as `lab/bugs/connectors/history_mixes_channel_that_equals_value.py` showed. So it holds only if fewer than eight of a sensor's rows differ from their values.
 
 **Cost.** Numbered quantities with no steady pace are still learnt as one, except under `_field`.
 

@@ -1,6 +1,6 @@
 # Two quantities under `key` or `topic` were learnt as one
 
-**How it showed.** An independent check of the connectors found it, with `adb4a9b2:lab/bugs/connectors/history_mixes_under_known_names.py`. 0.3.0 has it too.
+**How it showed.** An independent check of the connectors found it, with `lab/bugs/connectors/history_mixes_under_known_names.py`. 0.3.0 has it too.
 
 **Cause.** The check needed a steady pace for two states, a repeated word for levels, and a word that starts with a letter.
 

@@ -1,6 +1,6 @@
 # Two quantities are learnt as one for bays, single rows and topics with a slash
 
-An independent check of the connectors found it on real processes, and `adb4a9b2:lab/bugs/connectors/history_still_mixes_quantities.py` shows it.
+An independent check of the connectors found it on real processes, and `lab/bugs/connectors/history_still_mixes_quantities.py` shows it.
 
 **Cause.** `Labels` skipped kinds with two states, words that never repeat, and cells that start with no letter.
 

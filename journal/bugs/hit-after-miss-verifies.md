@@ -1,6 +1,6 @@
 # A cached reply verified if its hit was named after a miss
 
-**How it showed.** An independent check of the connectors found it, with `adb4a9b2:lab/bugs/connectors/gateway_verifies_hit_after_miss.py`. 0.3.0 has it too.
+**How it showed.** An independent check of the connectors found it, with `lab/bugs/connectors/gateway_verifies_hit_after_miss.py`. 0.3.0 has it too.
 
 **Cause.** Any text could follow a miss, and headers such as `X-Cache-Hit` were not read.
 

@@ -1,6 +1,6 @@
 # The dry run of a large import missed devices that had no room
 
-**Found by** an independent check on real processes, with `adb4a9b2:lab/bugs/operating/import_dry_run_misses_refusals.py`.
+**Found by** an independent check on real processes, with `lab/bugs/operating/import_dry_run_misses_refusals.py`.
 
 **How it showed.** Sensors at both ends of a file of 12,000 shared devices. The dry run exited with 0, and the import then refused 50 rows.
 

@@ -1,6 +1,6 @@
 # An import before the restore erased the budgets, devices and marks of missing sensors
 
-**Found by** an independent check of the operator's tools, with `adb4a9b2:lab/bugs/recovery/import_before_restore_resets_budgets.py`.
+**Found by** an independent check of the operator's tools, with `lab/bugs/recovery/import_before_restore_resets_budgets.py`.
 
 **How it showed.** A nightly import ran between a recovery and its restore. The lost sensors came back with 30 reads an hour, no device and no mark, and both commands exited with 0.
 

@@ -1,6 +1,6 @@
 # The Java client's pushes waited 30 s each on a cut-off server
 
-**How it showed.** An independent check of the clients found it (`adb4a9b2:lab/bugs/clients/java_pushes_wait_on_cut_off_server.py`). Two healthy servers were in the client's list.
+**How it showed.** An independent check of the clients found it (`lab/bugs/clients/java_pushes_wait_on_cut_off_server.py`). Two healthy servers were in the client's list.
 
 **Cause.** The cut-off server [held each push for 30 s](push-held-by-stuck-group.md), and the client allows it that long.
 

@@ -1,6 +1,6 @@
 # If a sensor's attribute changes between two pages, the later page forgets all that is known of it
 
-An independent check found it on real processes, and `adb4a9b2:lab/bugs/searches/later_page_forgets_changed_sensor.py` shows it.
+An independent check found it on real processes, and `lab/bugs/searches/later_page_forgets_changed_sensor.py` shows it.
 
 **Promise:** P11 (docs/reference/guarantees.md: later pages list the sensors "with current labels"), P18 and P25 (a sensor that is out of service has probability 0 and matches nothing; null is for one of which nothing is known), and P93 (docs/apps/gis.md: `out_of_service` is "whether the sensor or the operator has said so").
 

@@ -1,6 +1,6 @@
 # Lost pushes made bays' forecasts too sure
 
-**Found by** an independent check of labels: `adb4a9b2:lab/bugs/labels/lossy_pushes_make_bays_too_sure.py`. [The fix for a flapping bay](flapping-bay-inverts-neighbours.md) had made it much worse.
+**Found by** an independent check of labels: `lab/bugs/labels/lossy_pushes_make_bays_too_sure.py`. [The fix for a flapping bay](flapping-bay-inverts-neighbours.md) had made it much worse.
 
 **How it showed.** Busy bays pushed on a schedule, and 30% of the pushes were lost. Sure labels stated 5% wrong, and 21% were. On 0.3.0, 8% were.
 

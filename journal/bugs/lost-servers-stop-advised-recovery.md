@@ -1,6 +1,6 @@
 # Lost servers stopped a cluster that had been recovered with credentials
 
-**How it showed.** An independent check of the core found it (`adb4a9b2:lab/bugs/recovery/lost_servers_stop_advised_recovery.py`). The survivor had missed a new token, so the operator used `--credentials`, as the runbook says. The lost servers woke, served without the later writes, and stopped the survivor. [Naming histories](../naming-histories.md) had caused it.
+**How it showed.** An independent check of the core found it (`lab/bugs/recovery/lost_servers_stop_advised_recovery.py`). The survivor had missed a new token, so the operator used `--credentials`, as the runbook says. The lost servers woke, served without the later writes, and stopped the survivor. [Naming histories](../naming-histories.md) had caused it.
 
 **Cause.** A recovery was void whenever its survivor's token had been replaced. That was meant for a stolen token, and did not ask what the caller had shown.
 

@@ -1,6 +1,6 @@
 # A layer that is filtered by time lacks the sensors that are being read
 
-An independent check of the connectors found it on real processes, and `adb4a9b2:lab/bugs/inputs/ogc-time-filter-drops-read-sensors.py` shows it.
+An independent check of the connectors found it on real processes, and `lab/bugs/inputs/ogc-time-filter-drops-read-sensors.py` shows it.
 
 **Cause.** A search that may not wait leaves out a reading whose successor is being saved. The filter took such a sensor for one that was never read.
 

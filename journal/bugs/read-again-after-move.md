@@ -1,6 +1,6 @@
 # A sensor was read again at once after a move
 
-**Who found it.** An independent check of 0.3.0, with `adb4a9b2:lab/bugs/budget/read_again_after_move.py`.
+**Who found it.** An independent check of 0.3.0, with `lab/bugs/budget/read_again_after_move.py`.
 
 **How it showed.** A dock that had just answered was moved, registered again or given an attribute, and was read again a second later.
 

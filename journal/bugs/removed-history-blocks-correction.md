@@ -1,6 +1,6 @@
 # A removed history made its correction count for nothing
 
-**Found by** an independent check of the fixes, with `adb4a9b2:lab/bugs/recovery/removed_history_blocks_corrected_one.py`.
+**Found by** an independent check of the fixes, with `lab/bugs/recovery/removed_history_blocks_corrected_one.py`.
 
 **How it showed.** A dock with a wrong history was removed and registered again. The import of the corrected history, with the same times, succeeded, and the dock stayed unchecked.
 

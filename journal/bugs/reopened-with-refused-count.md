@@ -13,4 +13,4 @@
 **The rest, fixed later.** If such a refused line overtook its closure, the station was rejected until the source's next line. Noting the line's `as_of` seemed to need a second stored time, because the last value had to go on ageing after a refusal.
 From cluster version 10 [a refusal puts that value in doubt](../unusable-readings.md), so one time is enough. `aRefusedCountMayOvertakeTheClosureThatItEnds` now passes.
 
-**Test.** `RestatementOrdersTest.aRefusedCountEndsAClosure`, and `adb4a9b2:lab/bugs/connectors/gbfs_reopened_with_refused_count.py`.
+**Test.** `RestatementOrdersTest.aRefusedCountEndsAClosure`, and `lab/bugs/connectors/gbfs_reopened_with_refused_count.py`.

@@ -1,6 +1,6 @@
 # A feed's reopening took back the dock's own fault
 
-**How it showed.** An independent check of the connectors found it, with `adb4a9b2:lab/bugs/connectors/reopening_takes_back_own_fault.py`. No release had this.
+**How it showed.** An independent check of the connectors found it, with `lab/bugs/connectors/reopening_takes_back_own_fault.py`. No release had this.
 
 **Cause.** The feed's later closure replaced the dock's, and all of it then passed for the feed's.
 

@@ -1,6 +1,6 @@
 # The repeat of an MQTT message undid a later one with no time
 
-**How it showed.** An independent check of the connectors found it, with `adb4a9b2:lab/bugs/connectors/bridge_repeat_undoes_undated.py`. No release had this.
+**How it showed.** An independent check of the connectors found it, with `lab/bugs/connectors/bridge_repeat_undoes_undated.py`. No release had this.
 
 **Cause.** A time in whole seconds was put after a message with no time from that second, however late or often it came.
 

@@ -1,6 +1,6 @@
 # A log that was sent again after 45 s inverted its forecasts
 
-**Found by** an independent check of the forecast fixes: `adb4a9b2:lab/bugs/labels/resent_log_inverts_forecast.py`. Release 0.3.0 has it too.
+**Found by** an independent check of the forecast fixes: `lab/bugs/labels/resent_log_inverts_forecast.py`. Release 0.3.0 has it too.
 
 **How it showed.** Bays sent each change twice, 45 s apart. After the import, the likelier side was wrong for 254 of 300.
 

@@ -1,6 +1,6 @@
 # A lone server that restarted after a step back of 4 s dropped the dates of all pushes
 
-**Found by** an independent check on real processes, with `adb4a9b2:lab/bugs/writes/restart_after_small_step_blinds_sensors.py`.
+**Found by** an independent check on real processes, with `lab/bugs/writes/restart_after_small_step_blinds_sensors.py`.
 
 **How it showed.** A lone server was 4 s ahead. A dock pushed, the clock was put right, and another dock pushed. Both matched.
 The server was restarted, as the runbook advises, and both were unchecked. The runbook promises that a step back of up to 5 s leaves pushes their dates.

@@ -1,6 +1,6 @@
 # A restore into a new cluster set every version back to 1
 
-**Found by** an independent check of the operator's tools, with `adb4a9b2:lab/bugs/operating/restore_resets_versions.py`.
+**Found by** an independent check of the operator's tools, with `lab/bugs/operating/restore_resets_versions.py`.
 
 **How it showed.** A job that held the ETag `"1"` rightly got a 412 before the cluster was lost. After the restore it got a 200, and undid the operator's change.
 

@@ -1,6 +1,6 @@
 # Evidence followed a sensor for 18 m
 
-**How it showed.** An independent check of the clients' record found it on real servers, with `adb4a9b2:lab/bugs/record/sample_survives_steps_out_and_back.py`.
+**How it showed.** An independent check of the clients' record found it on real servers, with `lab/bugs/record/sample_survives_steps_out_and_back.py`.
 A dock moved 9 m north, spoke, and moved 9 m south twice. What it had said still counted.
 
 **Cause.** Small moves were measured only from where they started.

@@ -1,6 +1,6 @@
 # Bays on one device learnt nothing from each other
 
-**Found by** an independent check of the fixes to the connectors: `adb4a9b2:lab/bugs/connectors/sibling_bays_learn_nothing.py`. No release had it.
+**Found by** an independent check of the fixes to the connectors: `lab/bugs/connectors/sibling_bays_learn_nothing.py`. No release had it.
 
 **How it showed.** A camera answered `{"a": true, "b": true}` to a read of bay a, and bay b never had a reading.
 

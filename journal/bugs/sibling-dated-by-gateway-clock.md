@@ -1,6 +1,6 @@
 # Siblings were dated by the gateway's clock
 
-**Found by** an independent check of the connectors: `adb4a9b2:lab/bugs/connectors/sibling_dated_by_gateway_clock.py`.
+**Found by** an independent check of the connectors: `lab/bugs/connectors/sibling_dated_by_gateway_clock.py`.
 
 **How it showed.** With that clock ten minutes ahead, a value of 610 s ago had an `age_s` of 13.
 

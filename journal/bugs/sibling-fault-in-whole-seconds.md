@@ -10,4 +10,4 @@
 
 **Cost.** One more pushed line for each such fault.
 
-**Test.** `SharedReplyTest.aFaultHoldsFromJustAfterItsTimeOrElseAsOfTheAnswer`, and `adb4a9b2:lab/bugs/connectors/sibling_fault_in_whole_seconds.py`.
+**Test.** `SharedReplyTest.aFaultHoldsFromJustAfterItsTimeOrElseAsOfTheAnswer`, and `lab/bugs/connectors/sibling_fault_in_whole_seconds.py`.

@@ -1,6 +1,6 @@
 # `false` became a reading of 0 for a sibling
 
-**Found by** an independent check of the connectors: `adb4a9b2:lab/bugs/connectors/sibling_takes_false_for_zero.py`.
+**Found by** an independent check of the connectors: `lab/bugs/connectors/sibling_takes_false_for_zero.py`.
 
 **How it showed.** Polluted air matched a search for clean air.
 

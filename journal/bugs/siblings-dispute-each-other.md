@@ -1,6 +1,6 @@
 # Sensors of one device that were read together turned unchecked
 
-**Found by** an independent check of the clients and connectors: `adb4a9b2:lab/bugs/connectors/siblings_dispute_each_other.py`.
+**Found by** an independent check of the clients and connectors: `lab/bugs/connectors/siblings_dispute_each_other.py`.
 
 **How it showed.** After 40 good answers, 18 of 20 monitors were unchecked.
 

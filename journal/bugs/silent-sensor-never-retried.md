@@ -1,6 +1,6 @@
 # A silent sensor was never tried again while others moved
 
-**Found by** an independent check of labels: `adb4a9b2:lab/bugs/labels/silent_sensor_never_retried.py`.
+**Found by** an independent check of labels: `lab/bugs/labels/silent_sensor_never_retried.py`.
 
 **How it showed.** While 600 monitors on buses kept moving, a mended monitor stayed `no-reply` and was never contacted, even with `confidence=1`.
 

@@ -25,4 +25,4 @@ The leader so heard nothing for a second, and stepped down. It now counts a foll
 
 **Cost.** One more small message each tick to a silent member, until that is dropped.
 
-**Tests.** `SlowVoteTest`, `SlowDiskLeadersTest.shouldKeepEachLeaderWhileTheDeadServerIsDropped` and `adb4a9b2:lab/bugs/replication/slow_disk_beside_dead_server.py`.
+**Tests.** `SlowVoteTest`, `SlowDiskLeadersTest.shouldKeepEachLeaderWhileTheDeadServerIsDropped` and `lab/bugs/replication/slow_disk_beside_dead_server.py`.

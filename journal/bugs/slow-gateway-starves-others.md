@@ -1,6 +1,6 @@
 # A slow gateway kept a strict search from reading behind an idle one
 
-**Found by** an independent check of labels: `adb4a9b2:lab/bugs/labels/slow_gateway_starves_others.py`.
+**Found by** an independent check of labels: `lab/bugs/labels/slow_gateway_starves_others.py`.
 
 **How it showed.** 1,000 docks were behind a gateway of two reads a second, and 20 behind an idle one. In ten strict searches, 16 of the 20 were never contacted.
 

@@ -1,6 +1,6 @@
 # Polls that slowed down at night passed for a log of changes
 
-**Found by** an independent check of the forecast fixes: `adb4a9b2:lab/bugs/labels/slower_night_polls_pass_for_log.py`. It came with [the new test for logs](../samples-or-changes.md), and was in no release.
+**Found by** an independent check of the forecast fixes: `lab/bugs/labels/slower_night_polls_pass_for_log.py`. It came with [the new test for logs](../samples-or-changes.md), and was in no release.
 
 **How it showed.** Docks were polled every 20 minutes by day and hourly at night. After the import, the chance of the same count 10 minutes on was given as 0.77, and was 0.31.
 

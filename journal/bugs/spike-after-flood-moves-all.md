@@ -10,4 +10,4 @@
 
 **Fix.** Both limits are gone. [Every turn now needs three sensors nearby](../confirmed-turns.md), whatever came before it.
 
-**Test.** `SpikeAfterAFloodTest`, `ConfirmedTurnsTest` and `adb4a9b2:lab/bugs/labels/spike_after_flood_moves_all.py`.
+**Test.** `SpikeAfterAFloodTest`, `ConfirmedTurnsTest` and `lab/bugs/labels/spike_after_flood_moves_all.py`.

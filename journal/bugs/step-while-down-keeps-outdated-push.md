@@ -1,6 +1,6 @@
 # After a small step back during a stop, a later push was dropped
 
-**Found** by an independent check of the clients, with `adb4a9b2:lab/bugs/writes/step_while_down_keeps_outdated_push.py`. No release had this.
+**Found** by an independent check of the clients, with `lab/bugs/writes/step_while_down_keeps_outdated_push.py`. No release had this.
 
 **How it showed.** A lone server and a source shared a clock that was 4 s ahead. The source pushed 12, the server stopped, and the clock was put right. The dock emptied, and its push was dated 2.5 s before the last. After the restart it was acknowledged, and the dock stayed a match.
 

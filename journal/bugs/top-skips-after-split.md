@@ -1,6 +1,6 @@
 # `top` skipped a verified match after a split
 
-**Found by** an independent check of 0.3.0 on real servers: `adb4a9b2:lab/bugs/searches/top_skips_verified_after_split.py`.
+**Found by** an independent check of 0.3.0 on real servers: `lab/bugs/searches/top_skips_verified_after_split.py`.
 
 **How it showed.** A shard split while a search waited. The answer had a verified match at 500 m, and lacked one at 100 m.
 

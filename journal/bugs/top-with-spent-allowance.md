@@ -1,6 +1,6 @@
 # `top` skipped its nearest matches once an allowance was spent
 
-**Found by** an independent check of 0.3.0 on real servers: `adb4a9b2:lab/bugs/searches/top_skips_nearest_when_allowance_spent.py`.
+**Found by** an independent check of 0.3.0 on real servers: `lab/bugs/searches/top_skips_nearest_when_allowance_spent.py`.
 
 **How it showed.** With `confidence=1`, the answer had docks at 300 m and 10 m, in that order, and lacked the one at 20 m. All were unchecked for `budget`.
 

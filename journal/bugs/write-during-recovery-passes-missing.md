@@ -1,6 +1,6 @@
 # A write during a recovery took a lost sensor for an unknown one
 
-**Found by** an independent check of clients' records, on real processes, with `adb4a9b2:lab/bugs/recovery/write_during_recovery_passes_missing.py`.
+**Found by** an independent check of clients' records, on real processes, with `lab/bugs/recovery/write_during_recovery_passes_missing.py`.
 
 **How it showed.** A shard is lost whole. A removal that waits through `servers recover` gets a 200 with `existed: false`, where a 409 is promised. The restore then brings the sensor back.
 

@@ -313,3 +313,26 @@ def arm(field, device, **more):
         return listed and listed[-1]["result"] == "reading"
 
     field.search_until(is_armed, 3000, device.id, **more) or give_up("the device was not armed")
+
+
+def busy_hour(field, device):
+    """After a rest, an app asks for the dock for an hour. Near its end the dock empties, and any report loses its first four tries."""
+    time.sleep(4)
+    field.search_until(lambda: device.contacts[-1][1] in ("read", "http"), 3000, device.id)
+    time.sleep(2)
+    skip(400)
+    device.loses_out = (
+        lambda: [what for _, what in device.contacts[-4:]].count("report") and device.contacts[-1][1][:3] == "rep"
+    )
+    field.search_until(lambda: False, 3300, device.id)
+    device.value = 2
+    time.sleep(3)
+    field.search_until(lambda: False, 300, device.id)
+    hour = worst_hour(device.contacts)
+    print("All contacts:", show(device.contacts))
+    print(
+        "The worst hour has", len(hour), "contacts, and", sum(what != "repeat" for _, what in hour), "without repeats"
+    )
+    if len(hour) < 10:
+        give_up("the device was hardly read")
+    return len(hour)

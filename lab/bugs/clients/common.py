@@ -1,5 +1,7 @@
-"""What the scripts in this folder share: the two proxy recipes, and the two clients as processes."""
+"""What the scripts in this folder share: the two proxy recipes, the two clients as processes, raw watches and cuts."""
 
+import datetime
+import http.client
 import json
 import os
 import re
@@ -10,13 +12,18 @@ import sys
 import threading
 import time
 
-from rig import BASE, PROXY_PORT, ROOT, Rig, java, until
+from rig import BASE, HARBINGER, PROXY_PORT, ROOT, Rig, java, until
 
 CONTROL = "--control" in sys.argv
 JS_CLIENT = next(
     (p for p in (ROOT + "/web/src/main/client/index.js", ROOT + "/javascript-client/index.js") if os.path.exists(p)),
     None,
 )
+
+
+def iso(seconds=None):
+    when = datetime.datetime.fromtimestamp(seconds or time.time(), datetime.timezone.utc)
+    return when.isoformat(timespec="milliseconds").replace("+00:00", "Z")
 
 
 def fail(why):
@@ -150,6 +157,110 @@ public class App {
         + "\n}}\n"
     )
     return App(java(own + "/App.java", *words, **PIPES))
+
+
+class RawWatch:
+    """One server's stream. `events` has its events, each with its name in `type`, and `table` what they add up to."""
+
+    def __init__(self, port, target, body=None, headers={}):
+        self.events, self.table, self.status, self.over = [], {}, None, False
+        self.connection = http.client.HTTPConnection("127.0.0.1", port, timeout=120)
+        self.connection.request("POST" if body else "GET", target, body and json.dumps(body), headers)
+        self.socket = self.connection.sock
+        threading.Thread(target=self._read, daemon=True).start()
+
+    def _read(self):
+        try:
+            reply = self.connection.getresponse()
+            if reply.status != 200:
+                self.events.append({"type": "refusal", "text": reply.read().decode(), "at": time.time()})
+            self.status = reply.status
+            for line in reply if reply.status == 200 else ():
+                if line.startswith(b"event: "):
+                    name = line[7:].strip().decode()
+                elif line.startswith(b"data: ") and line.endswith(b"\n"):
+                    event = {**json.loads(line[6:]), "type": name, "at": time.time()}
+                    apply(self.table, event)
+                    self.events.append(event)
+        except (OSError, http.client.HTTPException):
+            pass
+        self.over = True
+
+    def close(self):
+        try:
+            self.socket.shutdown(socket.SHUT_RDWR)
+        except OSError:
+            pass
+
+
+def apply(table, event):
+    if event["type"] == "snapshot":
+        table.clear()
+    for row in event.get("candidates", []):
+        table[row["id"]] = row
+    for row in event.get("rejected", []):
+        table[row["id"]] = {**row, "label": "rejected"}
+    for id in event.get("left", []):
+        table.pop(id, None)
+
+
+def enter_own_network():
+    """Runs the script again in a new network namespace, so that its cuts touch nothing else. That takes root."""
+    if not os.environ.get("IN_OWN_NETWORK"):
+        if subprocess.run(["unshare", "--net", "nft", "list", "ruleset"]).returncode:
+            fail("this needs root, unshare and nft")
+        os.environ["IN_OWN_NETWORK"] = "1"
+        os.execvp(
+            "unshare",
+            [
+                "unshare",
+                "--net",
+                "sh",
+                "-c",
+                'ip link set lo up && exec "$@"',
+                "-",
+                sys.executable,
+                "-B",
+                "-u",
+                *sys.argv,
+            ],
+        )
+
+
+class CuttableRig(Rig):
+    """Each server runs under a group id of its own, by which nft knows its packets. Call enter_own_network first."""
+
+    def _spawn(self, name, *words):
+        with open(f"{self.folder}/{name}.log", "a") as log:
+            self.processes[name] = subprocess.Popen(
+                [HARBINGER, *words],
+                cwd=self.folder,
+                stdout=log,
+                stderr=log,
+                group=40000 + name if isinstance(name, int) else None,
+                env={**os.environ, "JAVA_OPTS": "-Xmx" + self.heap},
+            )
+
+    def cut_off(self, n):
+        """Parts a server from the other servers. Apps still reach it."""
+        assert os.environ.get("IN_OWN_NETWORK")
+        own, peers = BASE + 10 + n, f"{BASE + 11}-{BASE + 19}"
+        subprocess.run(
+            ["nft", "-f", "-"],
+            check=True,
+            text=True,
+            input=f"""table inet cut{n} {{
+            set dialled {{ type inet_service; flags dynamic; }}
+            chain leaving {{ type filter hook output priority 0;
+                meta skgid {40000 + n} tcp dport {peers} add @dialled {{ tcp sport }}; }}
+            chain arriving {{ type filter hook input priority 0;
+                tcp dport {own} drop; tcp sport {own} drop;
+                tcp sport @dialled tcp dport {peers} drop; tcp dport @dialled tcp sport {peers} drop; }}
+        }}""",
+        )
+
+    def mend(self, n):
+        subprocess.run(["nft", "delete", "table", "inet", f"cut{n}"], check=True)
 
 
 class Relay:
