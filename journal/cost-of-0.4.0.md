@@ -4,7 +4,7 @@ Safety came before availability, speed and contacts. This gathers the larger cos
 
 ## Speed and memory
 
-[Three runs of each release in turn](../docs/results/speed.md#beside-030) show no clear change in throughput: the ratio of the medians is 0.95, inside the old release's range. The p99.9 was higher in every run, by 1.4 to 3 times, and was not traced to any fix.
+[Three runs of each release in turn](earlier-timings.md#beside-030) show no clear change in throughput: the ratio of the medians is 0.95, inside the old release's range. The p99.9 was higher in every run, by 1.4 to 3 times, and was not traced to any fix.
 Each copy of a sensor takes about 28 bytes more. The 49 failed queries came in a run whose cores waited 1,222 s for their host, where the others waited 2 to 154 s. We did not trace them either.
 The `tails` gate failed in two runs of 0.3.0 and in all three of 0.4.0, for air monitors or for too few cases among rivers.
 

@@ -1,6 +1,6 @@
-# Timings before 0.3.0
+# Earlier timings
 
-These were the published timings until 0.3.0 replaced them. We keep them to show where each figure came from. "This version" in the first section is 0.2.0.
+These were the published timings until 0.3.0 replaced them, and [the last section](#published-until-050) has those that 0.5.0 replaced. We keep them to show where each figure came from. "This version" in the first section is 0.2.0.
 The sections on throughput, waits and interfaces are mostly of 0.1.0, and the rest are of builds between 0.2.0 and 0.3.0.
 The current figures are under [speed](../docs/results/speed.md) and [failures](../docs/results/failures.md).
 
@@ -138,3 +138,154 @@ a target of 17%.** The burn stops a second server as it destroys one, and three 
 Five one-core servers took **30 to 35 s** to answer whole after a power cut. In the simulation, [read leases](consistent-reads.md#what-it-costs) add nothing to the failover of reads, 0.6 ms to a write, and
 350 ms to the first write after a server is lost. With 400 MB heaps, a load of 1.5 million sensors was refused at 649,400, with no server lost.
 
+## Published until 0.5.0
+
+These are for `harborline-peak` on a 32-core AMD EPYC virtual machine. A figure that names no commit is one run of 0.3.0 (719c7711), except those of tiles and the feed, which were taken when each was built.
+
+### Beside 0.3.0
+
+Release 0.4.0 shows no clear change in queries for each core. Its slowest answers are slower, and it needs 7% more heap. The two ran in turn, three times each, on 32 cores, and a cell has every run.
+No promise was broken. The host held up the last run of 0.4.0 heavily.
+
+```sh
+JAVA_OPTS=-Xmx8g taskset -c 12-31 bin/harbinger trial scenarios/harborline-peak.yaml --traces traces --seed 91307 \
+  --fit quick --format json --client plain --client-threads 8 --pin 0-3,4-7,8-11 --jvm=-Xmx4g \
+  --rate 12000 --warm-up 45s --duration 20s --out runs/peak
+```
+
+| | 0.3.0 (6146ec24) | 0.4.0 (d934384e) |
+|---|--:|--:|
+| Queries a core-second | 2,236; 2,411; 2,590 | 2,288; 2,668; 1,985 |
+| No-wait p50, ms | 0.70; 0.62; 0.53 | 0.63; 0.51; 0.65 |
+| No-wait p99, ms | 4.4; 3.5; 3.3 | 3.9; 3.5; 7.3 |
+| No-wait p99.9, ms | 7.0; 6.4; 6.7 | **9.7; 18.5; 20.6** |
+| Failed queries, of 240,106 | 0; 0; 0 | 0; 0; **49** |
+| Live heap for each replica of a sensor, bytes | 405; 403; 401 | 433; 428; 432 |
+
+### Beside 0.2.0
+
+Release 0.3.0 answers **27% more queries for each core** than 0.2.0, by the medians. The two ran in turn, three times each, and a cell has every run.
+The command was the one above. No query failed, and no promise was broken.
+
+| | 0.2.0 | 0.3.0 (b229bcd2) |
+|---|--:|--:|
+| Queries a core-second | 1,989; 2,139; 2,077 | 2,622; 2,714; 2,642 |
+| No-wait p50, ms | 1.18; 1.16; 1.14 | 0.53; 0.52; 0.53 |
+| No-wait p99, ms | 6.8; 6.5; 6.2 | 4.1; 3.5; 3.4 |
+| No-wait p99 in a further 20 s at 20,000 a second, ms | Not run | 3.5; 3.2; 3.5 |
+| And then at 30,000, ms | Not run | **164;** 8.6; **16.5** |
+
+### Watches
+
+`trial --watches 30000` opens that many watches beside 3,000 queries a second, and compares them with asking the same queries every 5 s. The run ended before its answers were checked.
+
+| | Target | Measured |
+|---|--:|--:|
+| CPU, as a share of asking | 20% | **62%** (1.55 cores against 2.48) |
+| The other queries' no-wait p99, ms | 10 | 4.9 |
+| Bytes, as a share of asking ([an earlier build](watches.md#results), recorded in eec50078) | 5% | 2% |
+| From a push to its watchers, p99, ms (the same build) | 1,000 | 511 |
+
+### Vector tiles
+
+`lab/tiles.py` asked for 100 tiles a second for 50 s, at random zooms, over places that have sensors. It ran beside `harborline-peak`, with its 2 million sensors and 3,000 queries a second.
+Three servers, the field and the load shared 10 cores. This is one run, and no tile failed.
+
+| Zoom | Median, ms | p99, ms (target: 50) | Largest, kB (target: 200) |
+|---|--:|--:|--:|
+| 0 to 9 | 2.5 | **57** | 64 |
+| 10 to 12 | 4.5 | 35 | 65 |
+| 13 to 15 | 3.6 | 12 | 61 |
+| 16 to 18 | 2.4 | 18 | 54 |
+
+A tile of the whole city that nobody had asked for in the last 8 s took 28 ms in the middle, and **up to 360 ms.** The very first tiles, which make every sensor's forecast, took **up to 1.6 s.**
+
+### Loading
+
+The target is to register two million sensors in 45 s while queries flow. **It is missed,** and the load slows further as queries grow.
+
+| Queries a second meanwhile | Load, s | No-wait p99, ms | Queries that failed |
+|---|--:|--:|--:|
+| None | 38 | | |
+| 3,000 ([an earlier build](bulk-loads-and-queries.md), ecdf31c0) | **59** | 12 | 0 |
+| 20,000, through the Java client | **355** | **312** | **1.9%** |
+
+### Pushes
+
+[An earlier build](sharing-packets.md#pushes), recorded in e6451481, kept up with the target of 20,000 pushed readings a second.
+The no-wait p99 was 5.3 ms at the scenario's 3,000 queries a second, and **13 ms** at 12,000.
+
+### The feed of readings
+
+`lab/feed.py` pushed to 200,000 sensors of its own while one reader followed all kinds. It ran beside `harborline-peak`, with its 2 million sensors and 3,000 queries a second, whose reads added about 2,000 lines a second.
+Three servers had three cores each, and the field, the load and the reader shared three more. This is one run, with no faults. Every push came, once and in order.
+
+| Reader | From sending a push to its line at 20,000 a second, ms: median | p99 | Slowest (target: 2,000) | Catching up on 400,000 lines, s | On 16,000 lines, s |
+|---|--:|--:|--:|--:|--:|
+| Plain HTTP | 276 | 551 | 584 | 2.1 | 0.1 |
+| The command, on the Java client | 288 | 594 | 643 | 6.6 | 2.0 |
+| The JavaScript client | 298 | 586 | 601 | 3.4 | 0.4 |
+
+Each delay is over 360,000 pushes, of which one in fifty was timed. The last two columns include the start of the reader's process. [The journal](feed.md#figures) has the cost in CPU and memory.
+
+### A server is killed, cut off or paused
+
+The target is a no-wait p99 under 30 ms over the 10 s after a fault. **A pause and a cut each missed it in one run of three, and a bulk load missed its 20 ms in all.**
+`peak-faults` ran three times on 120a55c9, with two million sensors on three servers of four cores, and 20,000 queries a second through the Java client.
+No search failed or was incomplete, and no promise was broken.
+
+| Event | No-wait p99 in each run, ms |
+|---|--:|
+| Kill | 24; 7; 8 |
+| Cut | 22; 22; **33** |
+| Pause | **35;** 17; 22 |
+| Split (target: 20) | 7; 10; 4 |
+| Bulk load of 100,000 sensors (target: 20) | **152; 49; 46** |
+
+```sh
+JAVA_OPTS=-Xmx8g taskset -c 12-31 bin/harbinger trial scenarios/peak-faults.yaml --traces traces --seed 91309 \
+  --fit quick --servers 3 --pin 0-3,4-7,8-11 --jvm=-Xmx4g --warm-up 45s --out runs/faults
+```
+
+The JavaScript client and HAProxy were timed only in [one smaller run of an earlier build](hedging.md#what-apps-saw), where they waited about as long as the Java client.
+Behind HAProxy, one search failed and 379 were incomplete.
+
+### A server restarts
+
+One of three servers with two million sensors was killed and restarted, at 12,000 queries a second by plain HTTP ([one run](catching-up.md#before-and-after), ecdf31c0).
+
+| | Target | Measured |
+|---|--:|--:|
+| Ready after, s | 30 | **37** |
+| Searches that failed afterwards | 0 | 0 |
+| The no-wait p99 in each of the next five seconds, ms | 50 | **84, 102,** 31, 34, 20 |
+
+### Three failures at once
+
+`three-at-once` has a storm, a killed server, a surge to 9,000 queries a second and herds of 10,000. Four servers of four cores answered **99.81%** of its queries whole, where the target is 99.9%.
+That [one run](collapse.md#nearly-the-whole-scenario) (ecdf31c0) was stopped after 444 of its 480 s, and its promises were not checked.
+
+### Overload
+
+**The target is missed by plain HTTP, so put a rate limiter before such callers.** A refusal should take under 50 ms, and every answer should be whole 1 s after a surge.
+These are [four runs](forty-thousand.md#overload) on three servers of four cores (56b27ddf), from a generator that checks no promise.
+
+| Offered a second | Answers completed a second | What went wrong |
+|---|--:|---|
+| 135,000, about three times capacity | 51,000 to 57,000 | Answers and refusals took about **3 s.** Half of the queries were still refused 1 to 3 s after the surge. |
+| 450,000 | 48,000 to 58,000 | **Over 85%** of the requests failed. |
+
+An app with its own key kept all of its answers. Our own clients under overload, and packet loss, were last timed on [older builds](#wait-and-overload).
+
+### Random faults
+
+[`burn`](../docs/internals/testing.md#burn) ran 2,000 fresh seeds, and **12 failed.** The target is 2,000 on the released code; 1,095 ran on b229bcd2, 294 on 120a55c9, and 611 on 0d1ca513, after the last fixes. The journal has [each failure](final-burn.md).
+
+| Cause | Seeds |
+|---|--:|
+| Two bugs, since fixed: ages were missing or wrong after a fault of a clock | 2 |
+| An [open bug](../docs/known-issues.md): on two servers, an age was too old just after a wrong clock was put right | 1 |
+| Too few contacts on average, after recoveries and long outages | 4 |
+| A false alarm of a check, or probably one | 5 |
+
+On five or more servers, no seed should need the operator outside a planned disaster. **Of 30 [recent seeds](checking-the-merged-fixes.md), 16 did.** In the older burn above, 84 of 1,099 did. Of those, 82 were among the 852 whose faults can strike two of a group's servers at once.

@@ -44,7 +44,7 @@ The bounds held with 1.8 times the cores that were used, and not with 1.4. We ke
 
 ## Beside 0.2.0, again
 
-Later, 0.2.0 and b229bcd2 ran in turn on an idle machine with the new seed 91307, three times each, and all six runs finished. [The results](../docs/results/speed.md#beside-020) have them.
+Later, 0.2.0 and b229bcd2 ran in turn on an idle machine with the new seed 91307, three times each, and all six runs finished. [The earlier timings](earlier-timings.md#beside-020) have them.
 The cores waited for their host for 1.3 to 8.2 s in a run. Only our runs went on with `--then 20000:20,30000:20`.
 
 - At 20,000 a second a core-second gave 3,136, 3,333 and 3,171 queries. That is 6% to 13% above the single run that we compare with Lucene, so that comparison is no more exact than this. Lucene was not run again.
@@ -55,7 +55,7 @@ The cores waited for their host for 1.3 to 8.2 s in a run. Only our runs went on
 ## Faults in the whole city
 
 Our figures for a failed server came from [one run](hedging.md#what-apps-saw) of 05fe181d with a fifth of the city. So that build and 120a55c9 played all of `peak-faults` in turn, three times each, on an idle machine.
-[The results](../docs/results/failures.md#a-server-is-killed-cut-off-or-paused) have the command, and the figures of 120a55c9, which answered every query whole. These are of 05fe181d:
+[The earlier timings](earlier-timings.md#a-server-is-killed-cut-off-or-paused) have the command, and the figures of 120a55c9, which answered every query whole. These are of 05fe181d:
 
 | | Run 1 | Run 2 | Run 3 |
 |---|--:|--:|--:|
