@@ -27,7 +27,7 @@ KINDS = "bike-dock", "shelf"
 IDS = [f"s{n}" for n in range(3000)] + ["é/1 100%"]
 READ, FITTED, PUSHED, REMOVED, MOVED = IDS[:200], IDS[200:240], IDS[300:400], IDS[400:450], IDS[450:500]
 DEVICES, GATEWAY = "127.0.0.1:7600", "127.0.0.1:7500"
-# Time changes these. The last follows the forecast of what neighbours share, and the copies must still agree on it.
+# Time changes these. The last follows the forecast of what neighbours share, so it has checks of its own.
 PASSING = {"reads_left", "model_outdated"}
 RENUMBERED = {"version", "model_version", "seq"}  # By a restore.
 failures: list[str] = []
@@ -218,11 +218,22 @@ def changes(old: Any, new: Any, ignored: set[str], path: str = "") -> list[str]:
     )
 
 
+def sensors_in(backup: str) -> dict[str, Json]:
+    with gzip.open(backup, "rt") as file:
+        return {row["id"]: row for row in map(json.loads, file) if "id" in row}
+
+
+def outdated(sensors: dict[str, Json]) -> set[str]:
+    return {id for id, state in sensors.items() if state.get("model_outdated")}
+
+
 def compare(when: str, before: Json, keys: dict[str, str], ignored: set[str]) -> None:
     for n in SERVERS:
         after = read_all(n)
         found = sorted(changes(before, after, PASSING | ignored)) + sorted(after["sensors"].keys() - before["sensors"])
         expect(f"{when}, s{n} has everything as it was", found and (len(found), found[:: 1 + len(found) // 8]))
+        had, has = outdated(before["sensors"]), outdated(after["sensors"])
+        expect(f"{when}, s{n} has {len(had & has)} of {len(had)} outdated models", had and not had & has)
         codes = [call("GET", "/v1/kinds", server=n, key=secret)[0] for secret in keys.values()]
         expect(f"{when}, s{n} takes the key, and not the revoked one", codes != [200, 401] and codes)
 
@@ -231,10 +242,9 @@ def compare_copies(cluster: Cluster) -> None:
     """A rescue of one folder shows what that server alone holds."""
     files = []
     for n in SERVERS:
-        shutil.copytree(f"{cluster.name}-{n}", f"copy-{n}")
-        cluster.run("rescue", f"copy-{n}", "--no-generation-files", "--out", f"copy-{n}.jsonl.gz")
-        with gzip.open(f"copy-{n}.jsonl.gz", "rt") as file:
-            files.append({row["id"]: row for row in map(json.loads, file) if "id" in row})
+        copy = shutil.copytree(f"{cluster.name}-{n}", time.strftime(f"copy-%H%M%S-{n}"))
+        cluster.run("rescue", copy, "--no-generation-files", "--out", copy + ".jsonl.gz")
+        files.append(sensors_in(copy + ".jsonl.gz"))
     for n, rows in zip(SERVERS[1:], files[1:]):
         expect(
             f"s{n} holds what s1 does, for {len(files[0])} sensors",
@@ -282,6 +292,7 @@ def check(clusters: list[Cluster], old: str, new: str) -> None:
     cluster.start_all()
     compare("after more writes and a kill of all", later, keys, set())
     cluster.stop(*SERVERS)
+    compare_copies(cluster)
 
     clusters.append(cluster := Cluster(new, "second"))
     cluster.start_all()
@@ -290,6 +301,8 @@ def check(clusters: list[Cluster], old: str, new: str) -> None:
     cluster.heal()
     time.sleep(2)  # A new key takes a second to apply.
     compare("after the restore", before, keys, RENUMBERED)
+    saved = outdated(sensors_in("before-upgrade.jsonl.gz"))  # A restore stores the flag, and only a read ends it.
+    expect(f"the restore keeps all {len(saved)} outdated models", saved - outdated(look_up(IDS)))
 
 
 def main() -> int:
