@@ -7,6 +7,7 @@ import math
 import city
 from checks.history import History
 from checks.record import Contact
+from checks.register import FOREVER
 from checks.verdict import Verdict
 
 HOUR_MS = 3_600_000
@@ -14,6 +15,7 @@ READ_GAP_MS, SAVED_UP = 130_000, 3
 IN_FLIGHT_MS = 5000  # A probe that was charged before a change may leave after it.
 SLACK_MS = 50
 STARVED_MS = 700_000
+PURPOSES_OF_DEMAND = "ahead", "query", "verify", "renew", "audit"
 DAY_MS = 24 * HOUR_MS
 EARNING_DAY_MS = 87_620_000  # A daily limit is earned over this time.
 
@@ -78,8 +80,16 @@ def check_looking(history: History, verdict: Verdict) -> None:
     """The planner reads every sensor once to learn it, so the twins show what is usual.
 
     Demand would read these at once, and again within their short `max_age_s`. Chance gets four standard deviations.
+    One kind may notice a storm that the other misses, so from then on only the reads' purposes can tell.
     """
-    looked_at, ignored = ([history.contacts.get(id, []) for id in ids] for ids in (city.LOOKED_AT, city.IGNORED))
+    for e in history.of("looked-at contacts"):
+        wanted = [contact for contact in e["contacts"] if contact["purpose"] in PURPOSES_OF_DEMAND]
+        verdict.expect("P162", "none is read for a purpose that takes demand", not wanted, e["id"], wanted)
+    until = min((storm["t0"] for storm in history.of("fault", name="storm")), default=FOREVER)
+    looked_at, ignored = (
+        [[c for c in history.contacts.get(id, ()) if c.time < until] for id in ids]
+        for ids in (city.LOOKED_AT, city.IGNORED)
+    )
     for check, count in ("read", len), (
         "read again",
         lambda contacts: sum(c.outcome == "reading" for c in contacts[:-1]),

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from time import sleep
 
 import city
+from driver.api import sensor_path
 from driver.health import Health
 from driver.jobs import insist
 from driver.recorder import now
@@ -24,6 +25,12 @@ class Audits:
             yield
         finally:
             self.switches.hold_writes.clear()
+
+    def list_looked_at_contacts(self) -> None:
+        for id in city.LOOKED_AT:
+            exchange, reply = self.api.operate("GET", sensor_path(id) + "/contacts")
+            if reply:
+                self.api.save("looked-at contacts", id=id, contacts=reply["contacts"], **exchange)
 
     def audit(self, when: str) -> None:
         """Reads the registry in all three ways while nobody writes."""

@@ -95,8 +95,14 @@ def mislist(patient: Patient) -> None:
 
 @lie("P162", *(f"sensors that are only looked at are {how} no more than their twins" for how in ("read", "read again")))
 def read_for_a_look(patient: Patient) -> None:
+    start = patient.history.of("run")[0]["t0"]
     for id in city.LOOKED_AT:
-        patient.add_contacts(id, [FAR, FAR + 150_000])
+        patient.add_contacts(id, [start - 150_000, start])
+
+
+@lie("P162", "none is read for a purpose that takes demand")
+def renew_for_a_look(patient: Patient) -> None:
+    patient.event("looked-at contacts", lambda e: e["contacts"])["contacts"][0]["purpose"] = "renew"
 
 
 @lie("P164", "a sleeper whose gateway reports no wake-up is never read")
