@@ -1,5 +1,6 @@
 package org.harbinger.lab.check;
 
+import java.util.function.Predicate;
 import org.harbinger.api.Coverage;
 import org.harbinger.field.scenario.Scenario;
 import org.harbinger.field.world.ContactOutcome;
@@ -56,7 +57,12 @@ public final class SentUplinks {
         long upMillis = timeline.scenarioMillis(fromMillis) - Coverage.LONGEST_LAG_MILLIS - SKEW_MILLIS;
         long returnedMillis = uplinks.sourceReturnedMillis(
                 uplinks.isSourceDown(upMillis) ? timeline.scenarioMillis(toMillis) : upMillis);
-        LoggedContact push = last(sensor, toMillis, Double.NaN);
+        // A garbled push shows that the sensor is heard again, and a later read then gives its value.
+        LoggedContact push = last(
+                sensor,
+                toMillis,
+                uplink -> uplink.value() != ContactOutcome.GARBLED_VALUE
+                        || timeline.unixMillis(uplink.takenMillis()) < fromMillis - leastAgeMillis);
         return push != null
                 && (!uplinks.isSourceDown(upMillis) || returnedMillis > upMillis)
                 && timeline.scenarioMillis(push.timeMillis()) >= returnedMillis;
@@ -65,15 +71,21 @@ public final class SentUplinks {
     /** The last that got through, of those that a sensor had taken by a Unix time. Unless {@code value} is NaN, it must have that. */
     @Nullable
     LoggedContact last(int sensor, long byMillis, double value) {
+        return last(
+                sensor,
+                byMillis,
+                uplink -> uplink.value() != ContactOutcome.GARBLED_VALUE
+                        && (Double.isNaN(value) || (float) uplink.value() == (float) value));
+    }
+
+    private @Nullable LoggedContact last(int sensor, long byMillis, Predicate<Uplink> counts) {
         if (uplinks == null || !uplinks.sends(sensor)) {
             return null;
         }
         long takenMillis = uplinks.lastTakenMillis(sensor, timeline.scenarioMillis(byMillis));
         for (int back = 0; back < MOST_SEARCHED && takenMillis >= -Scenario.WARM_UP_MILLIS; back++) {
             Uplink uplink = uplinks.takenAt(sensor, takenMillis);
-            if (uplink != null
-                    && uplink.value() != ContactOutcome.GARBLED_VALUE
-                    && (Double.isNaN(value) || (float) uplink.value() == (float) value)) {
+            if (uplink != null && counts.test(uplink)) {
                 return new LoggedContact(timeline.unixMillis(takenMillis), -1, sensor, 0, uplink.value(), true);
             }
             takenMillis = uplinks.lastTakenMillis(sensor, takenMillis - 1);
