@@ -55,9 +55,15 @@ final class Replay {
                         Comparator.comparingLong(sensor -> sensor.getRows(0).getSeq())));
         List<Trail> partial =
                 trails.stream().filter(trail -> !trail.getIsWhole()).toList();
+        Map<ByteString, Trail> partialById = new HashMap<>();
+        partial.forEach(trail -> trail.getSensorsList().forEach(sensor -> partialById.put(sensor.getId(), trail)));
         for (int row = 0; row < found.size(); row++) {
-            List<SensorTrail> own = byId.getOrDefault(UnsafeByteOperations.unsafeWrap(found.idUtf8(row)), List.of());
+            ByteString id = UnsafeByteOperations.unsafeWrap(found.idUtf8(row));
+            List<SensorTrail> own = byId.getOrDefault(id, List.of());
             Trail lacking = trailAround(partial, row);
+            if (lacking == null && !own.isEmpty() && !wasSentANumber(row)) {
+                lacking = partialById.get(id); // That of a shard which held it earlier, perhaps before a removal.
+            }
             if (!own.isEmpty() || lacking != null) {
                 follow(row, own, lacking);
             }
@@ -78,6 +84,11 @@ final class Replay {
 
     private static boolean hasAnyOf(Watch watch, Rows rows) {
         return IntStream.range(0, rows.size()).anyMatch(row -> watch.contains(rows.lat(row), rows.lon(row)));
+    }
+
+    private boolean wasSentANumber(int row) {
+        KnownRows.Sent sent = known.sent(found, row);
+        return sent != null && sent.highestSeq() > 0;
     }
 
     private @Nullable Trail trailAround(List<Trail> trails, int row) {
