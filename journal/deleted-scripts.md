@@ -218,7 +218,7 @@ Commit adb4a9b2 has them all. Where the journal writes a path as `adb4a9b2:lab/b
 
 We had judged most tests by their names. In [a sample of 15](checking-the-structure-of-0.5.0.md#the-deleted-scripts), three covered less than their scripts, and one of those scripts came back.
 So an independent check read every other script beside its test's body. A script came back if the test does not assert the same value on the faulty path, or if there was any doubt. That was 60 of 209. **A test's name is no evidence of what it covers.**
-Each line is a gap in the suite, by that reading. The scripts were not run again.
+Each line is a gap in the suite, by that reading. We then ran all 61 on 90cea708, and 60 held. `write_during_recovery_passes_missing` could not set itself up, since no shard of its six servers could be lost without the metadata. With nine servers and the same checks, it holds too.
 
 | Script | What its test lacks |
 |---|---|

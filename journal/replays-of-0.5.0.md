@@ -9,6 +9,7 @@ Two results were also unexplained. The day had risen from 3.10 to 3.32, and the 
 
 We ran every row on adb4a9b2, whole, on the first of the headline's five seeds. That seed was fixed before any result was in. The three events kept their scenarios' own seeds.
 No run was repeated for a better result. [Contacts](../docs/results/contacts.md) and [storms](../docs/results/storms.md) have the figures.
+Some fixes to searches and pushes came later. On a0ca33f8, which has most of them, that seed's day takes 3.37, where it took 3.36.
 The benchmark wants five seeds for each day, and only the headline has them.
 
 | Run | Wall time on a busy machine | Memory |

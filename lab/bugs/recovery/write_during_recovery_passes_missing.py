@@ -4,7 +4,7 @@
 Promises: P62, P44 (`existed` and `change` are true; fields left out keep their values), P4, and
 docs/operating/runbooks/missing-sensors.md (removing a missing sensor, or registering it without every field, gets a 409).
 
-Steps: six servers, `replicas=3`, docks that are marked out of service, and a backup. The three holders of the docks' shard are lost,
+Steps: nine servers, `replicas=3`, docks that are marked out of service, and a backup. The three holders of the docks' shard are lost,
 while the metadata and the directory keep their majorities. While `servers recover` runs, a job keeps removing some docks, and
 registering others again without `out_of_service`. Then the backup is restored.
 
@@ -48,7 +48,7 @@ def send(id):
     replies[id] = rig.call(method, "/v1/sensors/" + id, body, server=left)
 
 
-with Small(6, "250m") as rig:
+with Small(9, "250m") as rig:
     rig.must("PATCH", "/v1/settings", {"replicas": 3})
     for kind in KINDS:
         rig.must("PUT", "/v1/kinds/" + kind, {"unit": "bikes", "family": "count", "min": 0, "max": 100})
