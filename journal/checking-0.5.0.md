@@ -24,11 +24,13 @@ The list had rows for the new forms of search and for the feed, but none for the
 Each new check has a planted lie, and `doctor.py` caught each on a record that had material for it.
 A run of minutes cannot show a day's limit of 240, so the spread stands in for it. Merges are checked only outside faults, since one of this size takes well under a second. The burn has merges amid faults.
 
-**Wrong guesses.** Three of the new checks were wrong at first.
+**Wrong guesses.** The new checks were wrong in four ways at first.
 
 - P162 began as "almost no reads", and saw 77 in five minutes. The planner reads every new sensor once to learn it, whoever asks. A fixed bound could not tell that from demand, so the twins were added.
+- The twins then differed by 31 reads to 4 after a storm. The servers' lists showed that all of those were sentinels, which come in bursts when a shard notices a storm, so the statistics did not fit.
+  The counts are now compared only until the first storm. For the whole run, no read of that kind may have a purpose that takes demand. That allows no slack, but trusts the purposes that the servers state.
 - The story of P167 listened for 5.5 s, and needed a status that comes every 4 s. Three runs gave up at their start for that reason, before any fault. They were run again with the same seeds and plans.
-- The check of upgrades expected `model_outdated` to stay as it was. That flag follows the forecast of what neighbours share, and ended for 42 sensors between two look-ups. It may now change with time, and the copies must still agree on it.
+- The check of upgrades expected `model_outdated` to stay as it was. That flag follows the forecast of what neighbours share, and ended for 42 sensors between two look-ups. It may now change with time, but may not vanish from all sensors. The copies must agree on it, and a restore must keep each one. Only some runs have such flags.
 
 ## Runs
 
@@ -41,6 +43,9 @@ All had `--load 0.5` and recorded traces. [The results](../docs/results/promises
 | 500501 | 5 | `--plan power-cut,freeze,leases:45,mix:120,two:8,in-place` | Nothing |
 | 500502 | 5 | `--zones --plan slow,zones,sites:90` | Nothing |
 | 500503 | 5 | `--races --plan recovery,mix:40,restore,calm:30`. Its recovery was a rescue. | Nothing |
+| 500303 | 3 | `--fleet --plan calm:45,power-cut,rough:90,mix:90,slow-watch` | P162, by the check's own mistake |
+| 500304 | 3 | `--fleet --races --plan calm:45,leases:45,mix:120,recovery` | Nothing |
+| 500504 | 5 | `--plan power-cut,leases:45,mix:120,two:8,restore` | Nothing |
 
 **P100 is the product's.** A watch [says that it skipped a change](bugs/watch-says-skipped-needlessly.md) when it skipped none. In each case that was traced, a sensor for which the watch had no number got a reading, after a move or a restore.
 The check was left as it is, so a long run usually reports it.
@@ -57,14 +62,14 @@ To compare the replicas with no change to the product, it rescues each folder al
 
 | From | To | Result |
 |---|---|---|
-| 3c08a826 (0.4.0) | adb4a9b2 | Whole, and the copies agree |
+| 3c08a826 (0.4.0) | adb4a9b2, b646c36b and 258381a7 | Whole, and the copies agree |
 | 6146ec24 (0.3.0) | adb4a9b2 | The same |
-| a22198db (0.2.0) | adb4a9b2 | The same |
+| a22198db (0.2.0) | adb4a9b2 and b646c36b | The same |
 | aa481e6 (0.1.0) | adb4a9b2 | The same |
-| 47b4fe5 (0.1.0) | adb4a9b2 | Whole, **but for 0, 0, 2 and 5 models in four runs.** The backups came back exactly. |
+| 47b4fe5 (0.1.0) | adb4a9b2 and 258381a7 | Whole, **but for 0, 2, 5 and 16 models in the four runs that compared them.** The backups came back exactly. |
 
-That first build's learner is gone, so the readings in its log's last entries are learnt again by today's rules. The two that were examined had two readings 8 s apart. This [has been so since 0.2.0](upgrade-to-0.2.0.md), but was not among the known issues.
-In one run the third server briefly gave the old models, so the replicas probably differed. Their files agreed, but a later split may have hidden a difference. The script now compares them before that split, and they agreed in the one run since.
+That first build's learner is gone, so the readings in its log's last entries are learnt again by today's rules. Each such sensor had been read two or three times within a minute. This [has been so since 0.2.0](upgrade-to-0.2.0.md), but was not among the known issues.
+In one run the third server briefly gave the old models, so the replicas probably differed. Their files agreed, but a later split may have hidden a difference. The script now compares them before that split too, and they agreed in both runs since.
 
 `lab/upgrade` rolled three servers under 200 queries a second from 3c08a826 to b646c36b, back, and forward again, and then finalized. A search by id got a 409 until then, and a 200 afterwards.
 Every promise was kept. The scenario missed the gate for abstaining, with 3.7% unchecked, which the script does not judge. Its check of armed devices was run by itself, and their worst hour had 30 contacts.
