@@ -51,6 +51,6 @@ The burn now prints the faults of the episode after which it needed the operator
 | Two lost, and a power cut of all a second later | 32510001 | Wait C |
 | Two disks wiped or old, beside a restart of all or the loss of zones | 32510003, 32510004, 33520007, 43520002 | Wait A, for more than one holder |
 | A wiped founder and a restart of all, beside another fault | 32510006, 33520006, 23520006 | Perhaps wait A |
-| One lost for good beside restarts, just as a zone's loss or slow disks ended | 43520003, 70520006 | **None, unless those groups had shrunk to three.** Trace these first. |
+| One lost for good beside restarts, just as a zone's loss or slow disks ended | 43520003, 70520006 | None, unless those groups had shrunk to three. [They had.](burn-before-0.5.0.md#the-operator) |
 
 The burn piles up to five faults into one episode, and the first three rows alone are well over 2% of the seeds.
