@@ -46,6 +46,8 @@ All had `--load 0.5` and recorded traces. [The results](../docs/results/promises
 | 500303 | 3 | `--fleet --plan calm:45,power-cut,rough:90,mix:90,slow-watch` | P162, by the check's own mistake |
 | 500304 | 3 | `--fleet --races --plan calm:45,leases:45,mix:120,recovery` | Nothing |
 | 500504 | 5 | `--plan power-cut,leases:45,mix:120,two:8,restore` | Nothing |
+| 500305 | 3 | `--fleet --plan mix:50`, after the last fix to watches | Nothing |
+| 500505 | 5 | `--plan mix:50`, after the same | Nothing |
 
 **P100 is the product's.** A watch [says that it skipped a change](bugs/watch-says-skipped-needlessly.md) when it skipped none. In each case that was traced, a sensor for which the watch had no number got a reading, after a move or a restore.
 The check was left as it is, so a long run usually reports it.
