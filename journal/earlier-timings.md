@@ -289,3 +289,16 @@ An app with its own key kept all of its answers. Our own clients under overload,
 | A false alarm of a check, or probably one | 5 |
 
 On five or more servers, no seed should need the operator outside a planned disaster. **Of 30 [recent seeds](checking-the-merged-fixes.md), 16 did.** In the older burn above, 84 of 1,099 did. Of those, 82 were among the 852 whose faults can strike two of a group's servers at once.
+
+### 0.4.0 beside 90a6e170
+
+Release 0.4.0 (3c08a826) keeps the bounds at 26,000 queries a second and breaks them at 36,000. At each release's best rate, a core now answers 45% more queries, and at 20,000 a second 31% more, by the medians.
+These runs took turns with [those of 90a6e170 and Lucene](../docs/results/speed.md#throughput). No promise was broken. Two of the three trials failed all the same, because cold servers left queries of the first second unanswered.
+
+| Queries a second | Timed for, s | No-wait p50 of 0.4.0, ms | No-wait p99, ms | Queries a core-second | Failed |
+|--:|--:|---|---|---|---|
+| 20,000, first minute | 60 | 0.62; 0.48; 0.49 | **1,288; 333; 1,123** | 2,158; 2,587; 2,521 | **110,197; 6,134; 34,553** |
+| 20,000 | 5 | 0.42; 0.38; 0.39 | 3.2; 2.8; 2.5 | 2,920; 3,154; 3,139 | 0 |
+| 26,000 | 12 | 0.41; 0.40; 0.41 | 4.3; 4.0; 4.2 | 3,376; 3,419; 3,365 | 0 |
+| 36,000 | 8 | 0.75; 0.59; 0.77 | **124; 69; 360** | 3,590; 3,784; 3,622 | 0 |
+| 20,000, gzip\* | 5 | 1.2; 1.0; 1.2 | **15;** 8.8; **188** | 2,417; 2,434; 2,283 | 0 |
