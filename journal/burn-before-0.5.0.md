@@ -57,6 +57,14 @@ It now counts such a push, but only for evidence that is later than the push. Th
 
 The burn's editor replaces the attributes of twelve sensors, and so erased the block by which the new queries group bays. The answers were right. The editor now keeps the block.
 
+### A later false alarm
+
+Another 203 seeds ran on 7f17b7ed. In 22640081 the checker said 18 times that a watch lacked a reading that a search had shown. We traced one of those rows, and the watch's server had that very reading when it sent the row. A rejected row does not show its number.
+The checker takes a reading to be saved no earlier than the last search that showed the one before. That search came just after a restart of all, from a replica that was behind, and its answer said that it was incomplete.
+`WatchCheck.noteShown` should take that bound only from complete answers. It is not mended, so the seed still fails. Seed 40640020 is a third in which a recovery had to be run again.
+
+The other figures on this page are of the first 1,000 seeds.
+
 ## The operator
 
 **112 of 727 seeds on five or more servers needed the operator outside a planned disaster, or 15%. The target is 2%.** The burn now prints each waiting group's own voters and reason, so we classed every such seed without running it again. We read about ten of their traces.
