@@ -12,10 +12,14 @@ public enum ClusterVersion {
     SAFER_RULES(9, "the corrected rules of Harbinger 0.4"),
 
     /** Also every format and rule that 0.5.0 adds or changes. */
-    RELEASE_0_5(10, "the formats and rules of Harbinger 0.5");
+    RELEASE_0_5(10, "the formats and rules of Harbinger 0.5"),
 
-    public static final VersionRange SPOKEN =
-            new VersionRange(values()[0].number, values()[values().length - 1].number);
+    /** Also every format and rule that 0.6.0 adds or changes. */
+    RELEASE_0_6(11, "the formats and rules of Harbinger 0.6");
+
+    public static final ClusterVersion NEWEST = values()[values().length - 1];
+
+    public static final VersionRange SPOKEN = new VersionRange(values()[0].number, NEWEST.number);
 
     private final int number;
     private final String feature;

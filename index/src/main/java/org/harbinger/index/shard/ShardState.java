@@ -235,12 +235,20 @@ public final class ShardState {
 
     /** Converts the state to the rules of {@code version} and all before it. Call it before the first such entry is applied. */
     void takeRules(ClusterVersion version) {
-        if (!saferRules()) {
-            takeSaferRules();
+        for (ClusterVersion next : ClusterVersion.values()) {
+            if (next.compareTo(version) <= 0 && !uses(next)) {
+                switch (next) {
+                    case SAFER_RULES -> takeSaferRules();
+                    case RELEASE_0_5 -> takeRulesOfVersion10();
+                    case RELEASE_0_6 -> takeRulesOfVersion11();
+                }
+            }
         }
-        if (version == ClusterVersion.RELEASE_0_5 && !uses(version)) {
-            takeRulesOfVersion10();
-        }
+    }
+
+    private void takeRulesOfVersion11() {
+        rulesVersion = ClusterVersion.RELEASE_0_6.number();
+        contents.forecaster().learnBy(learningRules());
     }
 
     private void takeRulesOfVersion10() {

@@ -79,7 +79,7 @@ final class ShardUpkeep {
     private void showDuePushes(ShardState state) {
         List<String> due = Pushes.due(state, clock.wallMillis());
         // A shard changes its rules at an entry, and dates UnrecordedMoves by that. A quiet one may log none for days.
-        boolean awaitsRules = Stream.of(ClusterVersion.SAFER_RULES, ClusterVersion.RELEASE_0_5)
+        boolean awaitsRules = Stream.of(ClusterVersion.values())
                 .anyMatch(rules -> !state.uses(rules) && context.versions().has(rules));
         if (!due.isEmpty() || awaitsRules) {
             Observe.Builder observe = Observe.newBuilder().addAllDue(due);

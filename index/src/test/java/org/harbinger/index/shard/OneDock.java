@@ -48,7 +48,7 @@ final class OneDock {
     private long tickMillis;
 
     OneDock() {
-        this(ClusterVersion.RELEASE_0_5);
+        this(ClusterVersion.NEWEST);
     }
 
     OneDock(ClusterVersion rules) {

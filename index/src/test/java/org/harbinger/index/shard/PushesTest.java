@@ -423,7 +423,7 @@ class PushesTest {
     }
 
     static ShardState opened() {
-        return opened(ClusterVersion.RELEASE_0_5);
+        return opened(ClusterVersion.NEWEST);
     }
 
     static ShardState opened(ClusterVersion rules) {

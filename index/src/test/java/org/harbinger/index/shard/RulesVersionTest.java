@@ -9,20 +9,22 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.harbinger.index.ShardReplicas;
 import org.harbinger.index.TestCluster;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RulesVersionTest {
-    @Test
-    void shouldChangeAQuietShardsRulesOnceTheUpgradeIsFinalized() throws IOException {
-        TestCluster cluster = TestCluster.upgradedFrom(9, 1, 3);
+    @ParameterizedTest
+    @ValueSource(ints = {9, 10})
+    void shouldChangeAQuietShardsRulesOnceTheUpgradeIsFinalized(int before) throws IOException {
+        TestCluster cluster = TestCluster.upgradedFrom(before, 1, 3);
         cluster.register(3);
         cluster.runSeconds(5);
-        assertThat(storedRules(cluster)).containsExactly(9, 9, 9);
+        assertThat(storedRules(cluster)).containsExactly(before, before, before);
 
         cluster.await(cluster.node().upgrade().finalizeUpgrade());
         cluster.runSeconds(3);
 
-        assertThat(storedRules(cluster)).containsExactly(10, 10, 10);
+        assertThat(storedRules(cluster)).containsExactly(11, 11, 11);
     }
 
     private static List<Integer> storedRules(TestCluster cluster) throws IOException {
