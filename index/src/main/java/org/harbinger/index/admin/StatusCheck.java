@@ -48,6 +48,7 @@ final class StatusCheck {
     private final Map<String, Heartbeat> reports;
     private final Outsiders outsiders;
     private final VoterPolicy policy;
+    private final FeedCopies feedCopies;
     private final List<Problem> problems = new ArrayList<>();
 
     private StatusCheck(Diagnosis found) {
@@ -56,6 +57,7 @@ final class StatusCheck {
         reports = found.reports();
         outsiders = found.outsiders();
         policy = new VoterPolicy(topology);
+        feedCopies = new FeedCopies(found);
     }
 
     static ClusterStatus of(Diagnosis found) {
@@ -83,6 +85,7 @@ final class StatusCheck {
             checkLeaders();
             topology.servers().forEach(this::checkServer);
             checkCopies();
+            problems.addAll(feedCopies.problems());
         }
         List<String> silentGateways = checkGateways();
         StoppedSources stopped = new StoppedSources(topology, replicas().toList(), found.leaderless(), silentGateways);
@@ -379,7 +382,7 @@ final class StatusCheck {
                                 + " A sensor is named until a reply from it can be used."));
     }
 
-    private static String some(List<String> names, int total) {
+    static String some(List<String> names, int total) {
         return names.stream()
                 .limit(MOST_NAMED)
                 .collect(Collectors.joining(", ", "", total > MOST_NAMED ? ", ..." : "."));
@@ -493,8 +496,9 @@ final class StatusCheck {
         String name = server.name();
         List<GroupEntry> held = found.groupsOn(name);
         String state = found.answers(name) ? "up" : "down";
-        if (server.draining() && (held.isEmpty() || found.answers(name))) {
-            state = held.isEmpty() ? "drained" : "draining";
+        boolean isNeeded = !held.isEmpty() || feedCopies.mayNeed(name);
+        if (server.draining() && (!isNeeded || found.answers(name))) {
+            state = isNeeded ? "draining" : "drained";
         }
         Heartbeat report = reports.get(name);
         return new ServerStatus(

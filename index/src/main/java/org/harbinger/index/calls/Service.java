@@ -35,6 +35,8 @@ public enum Service {
     FEED(100),
     /** A server is asked for one of the feed's files. */
     FEED_CHUNK(101),
+    /** A server is asked which of the feed's files it has. */
+    FEED_FILES(102),
     CONTACT_AUDIT(19),
     /** A server asks whether another that has been quiet is still there. The reply is empty unless that one is warming up. */
     PING(40),

@@ -1,18 +1,17 @@
 package org.harbinger.index.feed;
 
 import com.google.protobuf.ByteString;
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.harbinger.cluster.Group;
@@ -22,7 +21,11 @@ import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.RetryDeadline;
 import org.harbinger.index.calls.Service;
 import org.harbinger.index.feed.wire.Chunk;
+import org.harbinger.index.feed.wire.FeedStep;
+import org.harbinger.index.feed.wire.FilesAnswer;
+import org.harbinger.index.feed.wire.FilesQuestion;
 import org.harbinger.index.metadata.Topology;
+import org.harbinger.index.shard.wire.Command;
 import org.harbinger.runtime.Host;
 import org.harbinger.runtime.Loop;
 import org.jspecify.annotations.Nullable;
@@ -30,14 +33,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gives this server the chunks that its replicas list, and in time takes away those that none does. Thread-safe.
  *
- * <p>A snapshot lists chunks without bringing them, so a move of a replica never waits for the feed. The server that it left keeps its
- * files for a while, in case the whole group has moved before any newcomer has copied them.
+ * <p>A snapshot lists chunks without bringing them, so a move of a replica never waits for the feed. The server that it left keeps them
+ * as {@link LeftFiles}, in case the whole group has moved before any newcomer has copied them.
  */
 final class ChunkCopies {
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
     private static final long LOOK_NANOS = 1_000_000_000;
     private static final int LOOKS_PER_SWEEP = 30;
-    private static final long UNLISTED_NANOS = 3_600_000_000_000L;
 
     /** Together, these keep copying under 32 MB a second. */
     private static final int COPIED_AT_ONCE = 4;
@@ -53,14 +55,19 @@ final class ChunkCopies {
     private final Supplier<Topology> topology;
     private final ChunkFiles files;
     private final DiskRoom room;
+    private final Holders holders;
+    private final Backlog backlog;
+    private final LeftFiles left;
     private final AtomicBoolean started = new AtomicBoolean();
 
     /** The last server that had a chunk which its group's members lacked. It is likely to have the next one too. */
     private volatile @Nullable String lastHolder;
 
-    /** When each file was first found in no replica's list. Only one look at a time uses it. */
-    private Long2LongMap unlistedSinceNanos = new Long2LongOpenHashMap();
+    /** The listed chunks that none of {@link #searched} had. Nothing waits for them. */
+    private final Set<Long> nowhere = ConcurrentHashMap.newKeySet();
 
+    private List<String> searched = List.of();
+    private boolean mayHaveShed;
     private int looks;
 
     ChunkCopies(Host host, Rpc rpc, Replicas replicas, Supplier<Topology> topology) {
@@ -69,10 +76,19 @@ final class ChunkCopies {
         this.rpc = rpc;
         this.replicas = replicas;
         this.topology = topology;
-        this.files = new ChunkFiles(host, this::start);
+        this.files = new ChunkFiles(host, this::tend);
         this.room = new DiskRoom(host.disk(), files);
+        this.holders = new Holders(rpc);
+        this.backlog = new Backlog(host, holders, replicas, topology, files);
+        this.left = new LeftFiles(host, holders, topology, files);
+        rpc.register(
+                Service.FEED_FILES.number(),
+                (asker, request) -> CompletableFuture.supplyAsync(
+                        () -> answer(asker, Futures.parse(FilesQuestion.parser(), request))
+                                .toByteString(),
+                        host.background()));
         rpc.register(Service.FEED_CHUNK.number(), (_, request) -> files.read(Futures.parse(Chunk.parser(), request)));
-        if (!files.savedIds().isEmpty()) {
+        if (!files.ids().isEmpty()) {
             start();
         }
     }
@@ -86,11 +102,47 @@ final class ChunkCopies {
         return room.shedThrough();
     }
 
-    /** How many chunks this server's replicas list that it does not have. */
+    Backlog backlog() {
+        return backlog;
+    }
+
+    /** See {@link LeftFiles#owedByDrain}. */
+    long owedByDrain() {
+        return left.owedByDrain();
+    }
+
+    /** How many chunks this server has yet to copy. That leaves out those that it has no room for, and those that no server has. */
     long lacking() {
         return replicas.groups().stream()
-                .mapToLong(group -> lackedBy(group).size())
+                .mapToLong(group -> group.machine() instanceof FeedShard shard
+                        ? shard.feed().countLacking(chunk -> !files.isDurable(chunk.getId()) && !isForgone(chunk))
+                        : 0)
                 .sum();
+    }
+
+    private boolean isForgone(Chunk chunk) {
+        return chunk.getLast() <= room.shedThrough() || nowhere.contains(chunk.getId());
+    }
+
+    private FilesAnswer answer(String asker, FilesQuestion question) {
+        if (question.hasIsBehind()) {
+            backlog.hear(asker, question.getIsBehind());
+        }
+        FilesAnswer.Builder answer = FilesAnswer.newBuilder();
+        for (long id : question.getIdsList()) {
+            if (files.isSaved(id)) {
+                answer.addSaved(id);
+            } else if (files.has(id)) {
+                answer.addUnsaved(id);
+            }
+        }
+        if (question.getAsksLacking()) {
+            answer.setLacking(lacking());
+            listed().stream()
+                    .filter(chunk -> !files.isDurable(chunk.getId()) && isForgone(chunk))
+                    .forEach(chunk -> answer.addForgone(chunk.getId()));
+        }
+        return answer.build();
     }
 
     /**
@@ -152,6 +204,11 @@ final class ChunkCopies {
                 });
     }
 
+    private void tend() {
+        start();
+        backlog.tend();
+    }
+
     /** A server that has never had a chunk runs no timer. */
     private void start() {
         if (!started.getAndSet(true)) {
@@ -172,24 +229,54 @@ final class ChunkCopies {
         if (sweeps || room.isDue()) {
             sweep();
         }
-        return files.takeLacking() || sweeps ? Futures.inTurn(replicas.groups(), this::copyFor) : Futures.done();
+        forgetOutdatedSearch();
+        boolean copies = files.takeLacking() || sweeps;
+        boolean endsDrain = left.owedByDrain() > 0
+                && replicas.groups().stream().noneMatch(group -> group.machine() instanceof FeedShard);
+        if (endsDrain) {
+            left.update(List.of());
+        }
+        return (sweeps || endsDrain ? left.settle() : Futures.done())
+                .thenComposeAsync(
+                        _ -> copies ? Futures.inTurn(replicas.groups(), this::copyFor) : Futures.done(),
+                        host.fileWork())
+                .thenComposeAsync(_ -> dropWhatAllGaveUp(), host.fileWork());
     }
 
-    private static List<Chunk> listedBy(Group group) {
-        return group.machine() instanceof FeedShard shard ? shard.feed().chunks() : List.of();
+    /** A server that has come back may have what was found nowhere. */
+    private void forgetOutdatedSearch() {
+        List<String> running = running();
+        if (!running.equals(searched) && !nowhere.isEmpty()) {
+            nowhere.clear();
+            files.noteLacking();
+        }
+        searched = running;
+    }
+
+    private List<String> running() {
+        Topology metadata = topology.get();
+        return metadata.serverNames().stream()
+                .filter(server -> !metadata.isDown(server))
+                .toList();
+    }
+
+    private List<Chunk> listed() {
+        return replicas.groups().stream()
+                .flatMap(group -> FeedShard.listedBy(group).stream())
+                .toList();
     }
 
     private List<Chunk> lackedBy(Group group) {
-        return listedBy(group).stream().filter(this::isWanted).toList();
+        return FeedShard.listedBy(group).stream().filter(this::isWanted).toList();
     }
 
     private boolean isWanted(Chunk chunk) {
         return chunk.getLast() > room.shedThrough() && !files.has(chunk.getId());
     }
 
-    /** Newest first, since readers want those. Once a chunk is found nowhere, the rest are sought only in likely places. */
+    /** Newest first, since readers want those. Of the chunks that were found nowhere, only one is sought everywhere again. */
     private CompletableFuture<Void> copyFor(Group group) {
-        AtomicBoolean everywhere = new AtomicBoolean(true);
+        AtomicBoolean triedAgain = new AtomicBoolean();
         List<List<Chunk>> batches = lackedBy(group).reversed().stream()
                 .gather(Gatherers.windowFixed(COPIED_AT_ONCE))
                 .toList();
@@ -202,14 +289,10 @@ final class ChunkCopies {
                             ? Futures.done()
                             : Futures.each(
                                             wanted,
-                                            chunk -> find(group.id(), chunk, everywhere.get())
-                                                    .thenAccept(bytes -> {
-                                                        if (bytes.isEmpty()) {
-                                                            everywhere.set(false);
-                                                        } else {
-                                                            files.save(chunk.getId(), bytes);
-                                                        }
-                                                    }))
+                                            chunk -> copy(
+                                                    group,
+                                                    chunk,
+                                                    !nowhere.contains(chunk.getId()) || !triedAgain.getAndSet(true)))
                                     .thenCompose(_ -> Futures.after(loop, COPY_PAUSE_NANOS))
                                     .thenRunAsync(this::keepRoom, host.fileWork());
                 })
@@ -217,6 +300,21 @@ final class ChunkCopies {
                     files.noteLacking();
                     return null;
                 });
+    }
+
+    private CompletableFuture<Void> copy(Group group, Chunk chunk, boolean everywhere) {
+        return find(group.id(), chunk, everywhere).thenAccept(bytes -> {
+            if (bytes.isEmpty()) {
+                nowhere.add(chunk.getId());
+                return;
+            }
+            files.saveCopy(chunk.getId(), bytes);
+            if (nowhere.contains(chunk.getId())) {
+                // Its holder may have the rest too.
+                nowhere.clear();
+                files.noteLacking();
+            }
+        });
     }
 
     /** A copy can fill a disk long before the next look. */
@@ -227,22 +325,44 @@ final class ChunkCopies {
     }
 
     private void sweep() {
-        long nowNanos = host.clock().monotonicNanos();
-        LongSet unlisted = new LongOpenHashSet(files.savedIds());
-        List<Chunk> listed = replicas.groups().stream()
-                .flatMap(group -> listedBy(group).stream())
-                .toList();
-        listed.forEach(chunk -> unlisted.remove(chunk.getId()));
-        Long2LongMap stillUnlisted = new Long2LongOpenHashMap();
-        for (long id : unlisted.toLongArray()) {
-            long sinceNanos = unlistedSinceNanos.getOrDefault(id, nowNanos);
-            if (nowNanos - sinceNanos >= UNLISTED_NANOS) {
-                files.delete(id);
-            } else {
-                stillUnlisted.put(id, sinceNanos);
-            }
+        List<Chunk> listed = listed();
+        if (!nowhere.isEmpty()) {
+            nowhere.retainAll(listed.stream().map(Chunk::getId).collect(Collectors.toSet()));
         }
-        unlistedSinceNanos = stillUnlisted;
-        room.check(listed, stillUnlisted.keySet());
+        room.check(listed, left.update(listed));
+        mayHaveShed |= room.shedThrough() != 0;
+    }
+
+    /** The last server to give a chunk up has its shard drop it, so that every server knows where the feed begins, for good. */
+    private CompletableFuture<Void> dropWhatAllGaveUp() {
+        if (!mayHaveShed || !holders.canBeAsked()) {
+            return Futures.done();
+        }
+        mayHaveShed = false;
+        return Futures.inTurn(
+                replicas.groups(), group -> dropWhatAllGaveUp(group).exceptionally(_ -> null));
+    }
+
+    /** A member that is down may come back with the files, so every member must answer. */
+    private CompletableFuture<Void> dropWhatAllGaveUp(Group group) {
+        List<Chunk> shed = FeedShard.listedBy(group).stream()
+                .takeWhile(chunk -> chunk.getLast() <= room.shedThrough() && !files.has(chunk.getId()))
+                .toList();
+        List<String> members = topology.get().membersOf(group.id());
+        return holders.missingFrom(members, shed.stream().map(Chunk::getId).toList())
+                .thenCompose(missing -> holders.missingFrom(running(), missing))
+                .thenCompose(missing -> {
+                    long through = shed.stream()
+                            .takeWhile(chunk -> missing.contains(chunk.getId()))
+                            .mapToLong(Chunk::getLast)
+                            .max()
+                            .orElse(0);
+                    Command drop = Command.newBuilder()
+                            .setFeed(FeedStep.newBuilder().setDropThrough(through))
+                            .build();
+                    return through == 0
+                            ? Futures.done()
+                            : Futures.discard(replicas.submit(group.id(), members, drop.toByteString(), TIMEOUT));
+                });
     }
 }

@@ -24,15 +24,15 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The chunks of the feed that one server has, each in a file. No write of the cluster waits for them. Thread-safe. */
+/** The chunks of the feed that one server has, each in a file. {@link Backlog} bounds those that wait for the disk. Thread-safe. */
 final class ChunkFiles {
     private static final Logger LOG = LoggerFactory.getLogger(ChunkFiles.class);
     private static final String PREFIX = "feed-";
     private static final String PARTIAL = "feed.partial";
     private static final Pattern NAME = Pattern.compile(PREFIX + "[0-9a-f]{16}");
 
-    /** While the disk takes none, this many wait on the heap. Later ones are left to the other replicas, and copied afterwards. */
-    private static final int MOST_UNSAVED = 128;
+    /** Copies from other servers wait while the disk has so many chunks to write. */
+    private static final int MOST_UNSAVED_FOR_COPIES = 16;
 
     private static final long RETRY_NANOS = 5_000_000_000L;
 
@@ -41,6 +41,12 @@ final class ChunkFiles {
     private final LongSet saved = new LongOpenHashSet();
     private final SequencedMap<Long, ByteString> unsaved = new LinkedHashMap<>();
     private final LongList doomed = new LongArrayList();
+
+    /** Those of {@link #unsaved} that came from another server, so that no log here could make them again. */
+    private final LongSet unsavedCopies = new LongOpenHashSet();
+
+    private volatile long unsavedBytes;
+    private volatile long lackingNotes;
     private boolean working;
     private boolean failing;
     private boolean mayLack;
@@ -72,16 +78,35 @@ final class ChunkFiles {
         if (has(id)) {
             return;
         }
-        if (unsaved.size() >= MOST_UNSAVED) {
-            noteLacking();
-            return;
-        }
         unsaved.put(id, bytes);
+        unsavedBytes += bytes.size();
         work();
     }
 
+    synchronized void saveCopy(long id, ByteString bytes) {
+        if (!has(id)) {
+            unsavedCopies.add(id);
+            save(id, bytes);
+        }
+    }
+
+    /** Leaves a chunk that waits for the disk to the other replicas, from which it is copied later. */
+    synchronized void letGo(long id) {
+        if (endWait(id)) {
+            noteLacking();
+        }
+    }
+
+    /** Says whether the chunk was waiting. */
+    private synchronized boolean endWait(long id) {
+        ByteString bytes = unsaved.remove(id);
+        unsavedCopies.remove(id);
+        unsavedBytes -= bytes == null ? 0 : bytes.size();
+        return bytes != null;
+    }
+
     synchronized void delete(long id) {
-        unsaved.remove(id);
+        endWait(id);
         if (saved.remove(id)) {
             doomed.add(id);
             work();
@@ -92,6 +117,23 @@ final class ChunkFiles {
         return saved.contains(id) || unsaved.containsKey(id);
     }
 
+    synchronized boolean isSaved(long id) {
+        return saved.contains(id);
+    }
+
+    /** Whether this server would still have the chunk after a power cut. */
+    synchronized boolean isDurable(long id) {
+        return has(id) && !unsavedCopies.contains(id);
+    }
+
+    long unsavedBytes() {
+        return unsavedBytes;
+    }
+
+    synchronized LongSet unsavedIds() {
+        return new LongOpenHashSet(unsaved.keySet());
+    }
+
     /** Null unless the chunk is waiting to become durable. */
     synchronized @Nullable ByteString unsaved(long id) {
         return unsaved.get(id);
@@ -99,17 +141,25 @@ final class ChunkFiles {
 
     /** Whether so few wait for the disk that copies from other servers would not crowd out new chunks. */
     synchronized boolean hasRoom() {
-        return unsaved.size() < MOST_UNSAVED / 8;
+        return unsaved.size() < MOST_UNSAVED_FOR_COPIES;
     }
 
-    synchronized LongList savedIds() {
-        return new LongArrayList(saved);
+    synchronized LongSet ids() {
+        LongSet all = unsavedIds();
+        all.addAll(saved);
+        return all;
     }
 
     /** A replica here may list a chunk that this server does not have. */
     synchronized void noteLacking() {
         mayLack = true;
+        lackingNotes++;
         needsUpkeep.run();
+    }
+
+    /** How often {@link #noteLacking} has been called. */
+    long lackingNotes() {
+        return lackingNotes;
     }
 
     /** Whether {@link #noteLacking} has been called since this last was. */
@@ -199,17 +249,21 @@ final class ChunkFiles {
     }
 
     private CompletableFuture<Void> write(long id, ByteString bytes) throws IOException {
-        host.disk().delete(PARTIAL);
-        try (AppendFile file = host.disk().append(PARTIAL)) {
+        return writeWhole(host, PARTIAL, nameOf(id), bytes).thenRun(() -> written(id));
+    }
+
+    /** A crash leaves the file whole, or as it was. It touches the disk. */
+    static CompletableFuture<Void> writeWhole(Host host, String draft, String name, ByteString bytes)
+            throws IOException {
+        host.disk().delete(draft);
+        try (AppendFile file = host.disk().append(draft)) {
             file.write(bytes.toByteArray());
-            return file.sync()
-                    .thenComposeAsync(_ -> host.disk().rename(PARTIAL, nameOf(id)), host.fileWork())
-                    .thenRun(() -> written(id));
+            return file.sync().thenComposeAsync(_ -> host.disk().rename(draft, name), host.fileWork());
         }
     }
 
     private synchronized void written(long id) {
-        if (unsaved.remove(id) == null) {
+        if (!endWait(id)) {
             doomed.add(id);
         } else {
             saved.add(id);

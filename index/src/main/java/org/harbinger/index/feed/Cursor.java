@@ -82,6 +82,7 @@ record Cursor(Position head, SortedMap<Long, Place> places) {
     /** The same place, for a reader who knows of this cluster's last recovery, restore and deletion of a kind. */
     Cursor inHistoryOf(Topology metadata) {
         return with(head.toBuilder()
+                .clearReceipt()
                 .setClusterId(metadata.clusterId())
                 .setEpoch(metadata.epoch())
                 .setDeletedKinds(metadata.cluster().getDeletedKinds())

@@ -49,7 +49,10 @@ final class DiskRoom {
         long freeBytes = freeBytes();
         dueBelowFreeBytes = freeBytes - freeBytes / PARTS_OF_FREE_ROOM;
         if (heldBytes < freeBytes) {
-            shedThrough = 0;
+            if (shedThrough != 0) {
+                shedThrough = 0;
+                files.noteLacking();
+            }
             return;
         }
         long excessBytes = heldBytes - (heldBytes + freeBytes) / (BYTES_PER_FREE_BYTE + 1) * BYTES_PER_FREE_BYTE;

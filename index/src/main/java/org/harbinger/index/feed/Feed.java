@@ -20,6 +20,7 @@ import org.harbinger.index.feed.wire.FeedRequest;
 import org.harbinger.index.metadata.ShardRange;
 import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.time.ServerClock;
+import org.harbinger.runtime.Cancellable;
 import org.harbinger.runtime.Host;
 import org.jspecify.annotations.Nullable;
 
@@ -34,10 +35,15 @@ public final class Feed {
     /** Outlasts a failover or a split. */
     private static final long PAGE_NANOS = 8_000_000_000L;
 
+    /** A page does not wait longer for a disk that hangs. */
+    private static final long RECEIPT_NANOS = 1_000_000_000;
+
     private final Host host;
     private final ServerClock clock;
     private final Rpc rpc;
     private final Supplier<Topology> topology;
+    private final Supplier<CompletableFuture<Topology>> refresh;
+    private final Receipts receipts;
     private final ChunkCopies copies;
     private final ShardFeeds shards;
 
@@ -61,7 +67,16 @@ public final class Feed {
         }
     }
 
-    public Feed(Host host, ServerClock clock, Rpc rpc, Replicas replicas, Supplier<Topology> topology) {
+    /** {@code refresh} brings {@code topology} up to date, with all that was acknowledged before the call. */
+    public Feed(
+            Host host,
+            ServerClock clock,
+            Rpc rpc,
+            Replicas replicas,
+            Supplier<Topology> topology,
+            Supplier<CompletableFuture<Topology>> refresh) {
+        this.refresh = refresh;
+        this.receipts = new Receipts(host);
         this.host = host;
         this.clock = clock;
         this.rpc = rpc;
@@ -90,12 +105,55 @@ public final class Feed {
         return copies.lacking();
     }
 
+    /** If this server is draining, how many of its files other servers may still need. */
+    public long chunksOwedByDrain() {
+        return copies.owedByDrain();
+    }
+
+    /** Whether a shard must take no pushes, until its servers' disks have caught up with the feed. */
+    public boolean holdsUpPushes(long group) {
+        return copies.backlog().holdsUp(group);
+    }
+
     /**
      * Gives the next page, which is empty if nothing came within the wait. Fails with a {@link Refusal}.
      *
      * @param keepsWaiting asked before each further look for news
      */
     public CompletableFuture<FeedPage> read(Ask ask, BooleanSupplier keepsWaiting) {
+        return awaitNews(ask, keepsWaiting)
+                .thenCompose(page ->
+                        page.cursor().equals(ask.after) ? CompletableFuture.completedFuture(page) : withReceipt(page));
+    }
+
+    /** If the disk takes no receipt, the cursor keeps its last one. */
+    private CompletableFuture<FeedPage> withReceipt(FeedPage page) {
+        if (!isAlone(topology.get()) || !rpc.versions().has(ClusterVersion.RELEASE_0_6)) {
+            return CompletableFuture.completedFuture(page);
+        }
+        CompletableFuture<FeedPage> result = new CompletableFuture<>();
+        Cancellable timer = host.networkLoop().schedule(RECEIPT_NANOS, () -> result.complete(page));
+        var _ = receipts.issue().whenComplete((receipt, failure) -> {
+            timer.cancel();
+            Cursor cursor = Cursor.parse(page.cursor());
+            result.complete(
+                    failure != null
+                            ? page
+                            : new FeedPage(
+                                    page.readings(),
+                                    cursor.with(cursor.head().toBuilder().setReceipt(receipt))
+                                            .text(),
+                                    page.more(),
+                                    page.gap()));
+        });
+        return result;
+    }
+
+    private static boolean isAlone(Topology metadata) {
+        return metadata.servers().size() == 1;
+    }
+
+    private CompletableFuture<FeedPage> awaitNews(Ask ask, BooleanSupplier keepsWaiting) {
         return Futures.attempt(() -> {
             requireAvailable();
             long endNanos = clock.monotonicNanos() + ask.waitMillis * 1_000_000;
@@ -157,7 +215,9 @@ public final class Feed {
                 || (cursor.head().getEpoch() == metadata.epoch() && !knowsItsKinds)) {
             throw RetryDeadline.notYet("this server's metadata is older than the cursor");
         }
-        return outline(metadata, cursor, limit).thenComposeAsync(read -> read.after(cursor), host.background());
+        boolean isDisowned = isAlone(metadata) && receipts.disowns(cursor.head());
+        return outline(metadata, cursor, limit)
+                .thenComposeAsync(read -> read.after(cursor, isDisowned), host.background());
     }
 
     private Topology settledMetadata() {
@@ -171,6 +231,12 @@ public final class Feed {
 
     private CompletableFuture<PageRead> outline(Topology metadata, Cursor cursor, int limit) {
         String only = cursor.head().getKind();
+        if (!only.isEmpty() && metadata.kind(only) == null) {
+            return refresh.get().thenApply(current -> {
+                current.requireKind(only);
+                throw RetryDeadline.notYet("this server has only just heard of the kind");
+            });
+        }
         List<CompletableFuture<Outline>> outlines = new ArrayList<>();
         for (Kind kind : only.isEmpty() ? metadata.kinds() : List.of(metadata.requireKind(only))) {
             List<ShardRange> ranges = metadata.shardsOf(kind.name());
@@ -182,6 +248,19 @@ public final class Feed {
             }
         }
         return Futures.each(outlines, outline -> outline)
-                .thenApply(all -> new PageRead(shards, host.background(), metadata, all, limit, clock.wallMillis()));
+                .thenCompose(all -> (only.isEmpty() ? confirmKinds(metadata) : Futures.done())
+                        .thenApply(_ ->
+                                new PageRead(shards, host.background(), metadata, all, limit, clock.wallMillis())));
+    }
+
+    /** A page has only lines that its outlines knew of. So a kind that is added after this can have none that should precede them. */
+    private CompletableFuture<Void> confirmKinds(Topology used) {
+        return refresh.get().thenAccept(current -> {
+            if (current.epoch() != used.epoch()
+                    || current.cluster().getDeletedKinds() != used.cluster().getDeletedKinds()
+                    || current.kinds().size() != used.kinds().size()) {
+                throw RetryDeadline.notYet("the kinds have just changed");
+            }
+        });
     }
 }

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.harbinger.index.feed.wire.Chunk;
 import org.harbinger.index.feed.wire.FeedState;
@@ -34,6 +35,9 @@ public final class FeedLog {
 
     /** In order of their last stamps. Other threads read it, so it is replaced and never changed. */
     private volatile List<Chunk> chunks = List.of();
+
+    /** The count of {@link ChunkFiles#lackingNotes} at which it last had nothing to copy. Any thread. */
+    private volatile long wholeAtNotes = -1;
 
     private long chunkBytes;
     private Records open = new Records();
@@ -84,13 +88,21 @@ public final class FeedLog {
 
     public void apply(FeedStep step) {
         follow(step.getCloseThrough());
+        if (step.getDropThrough() != 0) {
+            dropOldest((int) chunks.stream()
+                    .takeWhile(chunk -> chunk.getLast() <= step.getDropThrough())
+                    .count());
+        }
         if (!step.hasTrim()) {
             return;
         }
         if (hasOldOpenChunk(step.getTrim().getAtMs())) {
             sealOpen();
         }
-        int excess = excess(step.getTrim());
+        dropOldest(excess(step.getTrim()));
+    }
+
+    private void dropOldest(int excess) {
         for (Chunk dropped : chunks.subList(0, excess)) {
             droppedThrough = Math.max(droppedThrough, dropped.getLast());
             files.delete(dropped.getId());
@@ -163,6 +175,17 @@ public final class FeedLog {
     /** Any thread. */
     List<Chunk> chunks() {
         return chunks;
+    }
+
+    /** How many chunks pass a test that can newly hold only after {@link ChunkFiles#noteLacking}. Any thread. */
+    long countLacking(Predicate<Chunk> isLacking) {
+        long notes = files.lackingNotes();
+        long count =
+                notes == wholeAtNotes ? 0 : chunks.stream().filter(isLacking).count();
+        if (count == 0) {
+            wholeAtNotes = notes;
+        }
+        return count;
     }
 
     /** With the chunks that end after a stamp, the open one included, in order of their first stamps. */

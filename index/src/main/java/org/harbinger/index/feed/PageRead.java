@@ -54,13 +54,15 @@ record PageRead(
                 .thenApply(start -> empty(start, false));
     }
 
-    CompletableFuture<FeedPage> after(Cursor given) {
+    /** {@code isDisowned} is as {@link Receipts#disowns} says. */
+    CompletableFuture<FeedPage> after(Cursor given, boolean isDisowned) {
         Cursor cursor = withEveryKind(given);
-        Cause broken = breakInHistory(given, cursor);
+        Cause broken = breakInHistory(given, cursor, isDisowned);
         if (broken != null) {
             // A shard that lost entries may stamp readings below the cursor, until its clock has been raised again.
             long clock = highest(FeedReply::getClock);
-            Cursor resumed = cursor.inHistoryOf(metadata)
+            Cursor resumed = (broken == Cause.RECOVERY ? withReplacedGroups(given, cursor) : cursor)
+                    .inHistoryOf(metadata)
                     .withEach(place -> new Place(Math.min(place.after(), clock), place.excusedThrough()));
             return closed(resumed).thenApply(next -> gap(next, broken, given.earliest(), Long.MAX_VALUE));
         }
@@ -77,7 +79,7 @@ record PageRead(
         return hasNews ? read(cursor) : CompletableFuture.completedFuture(empty(cursor, false));
     }
 
-    private @Nullable Cause breakInHistory(Cursor given, Cursor ofPresentKinds) {
+    private @Nullable Cause breakInHistory(Cursor given, Cursor ofPresentKinds, boolean isDisowned) {
         if (given.head().getEpoch() != metadata.epoch()) {
             return Cause.RECOVERY;
         }
@@ -94,7 +96,22 @@ record PageRead(
         boolean wentBack = outlines.stream()
                 .anyMatch(outline ->
                         outline.reply().getClock() < outline.placeIn(given).after());
-        return wentBack ? Cause.LOST : null;
+        return wentBack || isDisowned ? Cause.LOST : null;
+    }
+
+    /**
+     * A recovery gives a lost first shard a new group, which leaves its kind without a place and a place without a kind. Every page moves
+     * all places to its end, so the lowest of those skips no line, and repeats none of a kind that the reader had caught up with.
+     */
+    private static Cursor withReplacedGroups(Cursor given, Cursor ofPresentKinds) {
+        Place orphaned = given.places().entrySet().stream()
+                .filter(place -> !ofPresentKinds.places().containsKey(place.getKey()))
+                .map(Map.Entry::getValue)
+                .min(Comparator.comparingLong(Place::after))
+                .orElse(Place.START);
+        Map<Long, Place> places = new HashMap<>(ofPresentKinds.places());
+        places.replaceAll((group, _) -> given.places().getOrDefault(group, orphaned));
+        return ofPresentKinds.with(places);
     }
 
     private Cursor withEveryKind(Cursor cursor) {
@@ -123,24 +140,16 @@ record PageRead(
         return until == 0 ? null : gap(cursor.with(places), cause, from, until);
     }
 
+    /** The end of the page is a guess. If nothing lies before it, the replies show where the next line is, so that quiet time is crossed at once. */
     private CompletableFuture<FeedPage> read(Cursor cursor) {
         long newest = highest(FeedReply::getNewest);
         long recovery = cursor.head().getRecoveryStamp();
         long most = recovery == 0 ? Long.MAX_VALUE : recovery;
         long until = Math.min(Outline.endOfPage(outlines, cursor, limit, newest), most);
-        long givers = outlines.stream()
-                .filter(outline -> outline.estimate(cursor, until) > 0)
-                .count();
-        return Futures.each(outlines, outline -> {
-                    if (outline.emptyThrough(cursor) >= until) {
-                        FeedReply nothing = outline.reply().toBuilder()
-                                .setThrough(outline.emptyThrough(cursor))
-                                .build();
-                        return CompletableFuture.completedFuture(
-                                new Outline(outline.shard(), outline.firstGroup(), nothing));
-                    }
-                    double share = outline.estimate(cursor, until) + (double) limit / Math.max(1, givers);
-                    return ask(outline, outline.placeIn(cursor), until, (int) Math.min(limit, share) + SPARE_READINGS);
+        return fetch(cursor, until)
+                .thenCompose(replies -> {
+                    long next = Math.min(nextLine(cursor, replies), Math.min(newest, most));
+                    return next > until ? fetch(cursor, next) : CompletableFuture.completedFuture(replies);
                 })
                 .thenApplyAsync(
                         replies -> {
@@ -148,6 +157,37 @@ record PageRead(
                             return missing != null ? missing : merge(cursor, replies, most, newest);
                         },
                         background);
+    }
+
+    /** The lowest stamp that a line after the cursor may have, or 0 if the replies hold one. */
+    private static long nextLine(Cursor cursor, List<Outline> replies) {
+        long next = Long.MAX_VALUE;
+        for (Outline part : replies) {
+            long through =
+                    Math.max(part.reply().getThrough(), part.placeIn(cursor).after());
+            if (!part.reply().getRecords().isEmpty() || part.reply().getLostThrough() != 0) {
+                return 0;
+            } else if (part.reply().getNewest() > through) {
+                next = Math.min(next, through + 1);
+            }
+        }
+        return next;
+    }
+
+    private CompletableFuture<List<Outline>> fetch(Cursor cursor, long until) {
+        long givers = outlines.stream()
+                .filter(outline -> outline.estimate(cursor, until) > 0)
+                .count();
+        return Futures.each(outlines, outline -> {
+            if (outline.emptyThrough(cursor) >= until) {
+                FeedReply nothing = outline.reply().toBuilder()
+                        .setThrough(outline.emptyThrough(cursor))
+                        .build();
+                return CompletableFuture.completedFuture(new Outline(outline.shard(), outline.firstGroup(), nothing));
+            }
+            double share = outline.estimate(cursor, until) + (double) limit / Math.max(1, givers);
+            return ask(outline, outline.placeIn(cursor), until, (int) Math.min(limit, share) + SPARE_READINGS);
+        });
     }
 
     private FeedPage merge(Cursor cursor, List<Outline> replies, long most, long newest) {

@@ -66,7 +66,7 @@ record ReplicaFeeds(Host host, ServerClock clock, Replicas replicas, Supplier<To
                         .setClock(view.clock())
                         .setNewest(view.newest())
                         .setDroppedThrough(view.droppedThrough())
-                        .setExpiredThrough(Math.max(expired, Math.min(copies.shedThrough(), view.newest()))));
+                        .setExpiredThrough(expired));
     }
 
     private static FeedReply outline(Seen seen) {
@@ -105,14 +105,21 @@ record ReplicaFeeds(Host host, ServerClock clock, Replicas replicas, Supplier<To
         return bytes.thenComposeAsync(
                 records -> {
                     if (records.isEmpty() && !excused) {
-                        return CompletableFuture.completedFuture(
-                                seen.reply.setLostThrough(chunk.getLast()).build());
+                        return CompletableFuture.completedFuture(missing(chunk, seen.reply));
                     }
                     found.addAll(Records.read(records, request.getAfter(), request.getUntil(), most));
                     found.sort(Comparator.comparingLong(Stamped::stamp));
                     return read(request, seen, next + 1, found);
                 },
                 host.background());
+    }
+
+    /** A chunk that was given up for room is about to be dropped, so it has expired. */
+    private FeedReply missing(Chunk chunk, FeedReply.Builder reply) {
+        if (chunk.getLast() <= copies.shedThrough()) {
+            reply.setExpiredThrough(Math.max(reply.getExpiredThrough(), chunk.getLast()));
+        }
+        return reply.setLostThrough(chunk.getLast()).build();
     }
 
     private static FeedReply finish(

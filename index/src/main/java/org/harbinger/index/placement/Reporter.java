@@ -11,6 +11,7 @@ import org.harbinger.cluster.GroupStatus;
 import org.harbinger.cluster.Replicas;
 import org.harbinger.cluster.Rpc;
 import org.harbinger.index.calls.Service;
+import org.harbinger.index.feed.Feed;
 import org.harbinger.index.metadata.MetadataCache;
 import org.harbinger.index.metadata.MetadataWatch;
 import org.harbinger.index.placement.wire.Heartbeat;
@@ -44,6 +45,7 @@ public final class Reporter {
     private final Replicas replicas;
     private final MetadataCache metadata;
     private final MetadataWatch watch;
+    private final Feed feed;
     private final BooleanSupplier takesSearches;
     private final long startedNanos;
     private final long heapBytes;
@@ -77,7 +79,9 @@ public final class Reporter {
             Replicas replicas,
             MetadataCache metadata,
             MetadataWatch watch,
+            Feed feed,
             BooleanSupplier takesSearches) {
+        this.feed = feed;
         this.takesSearches = takesSearches;
         this.clock = host.clock();
         this.heapBytes = host.heapBytes();
@@ -156,6 +160,8 @@ public final class Reporter {
                 .setOldestVersion(rpc.versions().spoken().oldest())
                 .setNewestVersion(rpc.versions().spoken().newest())
                 .setDiskSlow(replicas.isDiskSlow())
+                .setFeedFilesLacking(feed.lackingChunks())
+                .setFeedFilesOwed(feed.chunksOwedByDrain())
                 .setDiskFull(replicas.isDiskFull());
         Map<Long, Rates> newRates = new HashMap<>();
         long nowNanos = clock.monotonicNanos();

@@ -53,6 +53,7 @@ public final class ShardContext {
             Rpc rpc,
             Replicas replicas,
             Supplier<Topology> topology,
+            Supplier<CompletableFuture<Topology>> refresh,
             ShardLeader.Factory leaders,
             ContactLog contacts,
             BooleanSupplier shortOfHeap,
@@ -68,7 +69,7 @@ public final class ShardContext {
         this.cacheBytesASlot = cacheBytesASlot;
         this.alerts = new ShiftAlerts(clock, rpc, replicas, topology, leaders::batched);
         this.sources = new Sources(clock, host.loops().getFirst(), rpc, topology);
-        this.feed = new Feed(host, clock, rpc, replicas, topology);
+        this.feed = new Feed(host, clock, rpc, replicas, topology, refresh);
         this.demand = new DemandGossip(clock, rpc, replicas, topology, leaders);
     }
 

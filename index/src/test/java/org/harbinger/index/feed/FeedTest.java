@@ -19,7 +19,6 @@ import org.harbinger.index.Minorities;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.metadata.BackupMark;
 import org.harbinger.index.metadata.ShardRange;
-import org.harbinger.knownbugs.KnownBug;
 import org.harbinger.sim.SimDisk;
 import org.junit.jupiter.api.Test;
 
@@ -168,9 +167,6 @@ class FeedTest {
     }
 
     @Test
-    @KnownBug(
-            value = "no report says which files a server lacks: journal/bugs/drain-outruns-the-feed.md",
-            failsWith = "Expecting empty but was: .FeedGap.cause=LOST")
     void soTheyDoIfEachIsStoppedOnceItIsDrained() {
         TestCluster cluster = TestCluster.withThreeCopies(4, 3);
         FeedCity city = new FeedCity(cluster, 60);
@@ -203,9 +199,6 @@ class FeedTest {
     }
 
     @Test
-    @KnownBug(
-            value = "a cursor does not name the run that gave it: journal/bugs/old-folder-gives-no-gap.md",
-            failsWith = "could not find the following elements: .LOST.")
     void andAfterThatToo() {
         assertThat(readAfterAnOldFolder(1).causes()).containsExactly(Cause.LOST);
     }
