@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -181,12 +180,6 @@ public record SensorDraft(
                 heartbeatSeconds,
                 reach,
                 readsPerDay);
-    }
-
-    /** Whether it takes any field from what is registered, or from the defaults, apart from the three that 0.4.0 could not state. */
-    public boolean leavesFieldsOut() {
-        return Stream.of(name, capacity, readsPerHour, paused, outOfService, reports, attributes, device)
-                .anyMatch(Objects::isNull);
     }
 
     @Override

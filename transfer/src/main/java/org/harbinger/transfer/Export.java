@@ -79,7 +79,7 @@ public final class Export {
             switch (format) {
                 case CSV -> csv.writeRecord(cells(sensor));
                 case JSONL ->
-                    text.append(Json.MAPPER.writeValueAsString(sensor)).append('\n');
+                    text.append(Json.WRITES.writeValueAsString(sensor)).append('\n');
                 case GEOJSON -> text.append(",\n").append(Json.MAPPER.writeValueAsString(feature(sensor)));
                 case GBFS -> text.append(",\n").append(Json.MAPPER.writeValueAsString(Gbfs.station(sensor)));
             }
@@ -117,7 +117,7 @@ public final class Export {
                 .putArray("coordinates")
                 .add(sensor.lon())
                 .add(sensor.lat());
-        ObjectNode properties = Json.MAPPER.valueToTree(sensor);
+        ObjectNode properties = Json.WRITES.valueToTree(sensor);
         return feature.set("properties", properties.remove(List.of("lat", "lon")));
     }
 }

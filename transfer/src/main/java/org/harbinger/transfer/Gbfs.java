@@ -2,7 +2,6 @@ package org.harbinger.transfer;
 
 import java.util.List;
 import java.util.Map;
-import org.harbinger.api.Reach;
 import org.harbinger.api.Sensor;
 import org.harbinger.api.WireNames;
 import org.harbinger.wire.Json;
@@ -42,19 +41,13 @@ final class Gbfs {
                 .put("_reads_per_hour", sensor.readsPerHour())
                 .put("_paused", sensor.paused())
                 .put("_out_of_service", sensor.outOfService())
-                .put("_reports", sensor.reports());
+                .put("_reports", sensor.reports())
+                .put("_heartbeat_s", sensor.heartbeatSeconds())
+                .put("_reach", WireNames.of(sensor.reach()))
+                .put("_reads_per_day", sensor.readsPerDay());
         station.putPOJO("_attributes", sensor.attributes());
         if (!sensor.device().isEmpty()) {
             station.put("_device", sensor.device());
-        }
-        if (sensor.heartbeatSeconds() > 0) {
-            station.put("_heartbeat_s", sensor.heartbeatSeconds());
-        }
-        if (sensor.reach() != Reach.ALWAYS) {
-            station.put("_reach", WireNames.of(sensor.reach()));
-        }
-        if (sensor.readsPerDay() > 0) {
-            station.put("_reads_per_day", sensor.readsPerDay());
         }
         if (!stationId.equals(sensor.id())) {
             station.put(OWN_ID, sensor.id());

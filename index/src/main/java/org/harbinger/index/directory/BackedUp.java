@@ -103,16 +103,12 @@ public record BackedUp(
 
     /** The same, never to be contacted. */
     BackedUp withoutShare() {
+        return registeredAs(sensor.withDevice(sensor.device(), 0));
+    }
+
+    BackedUp registeredAs(Sensor other) {
         return new BackedUp(
-                sensor.withDevice(sensor.device(), 0),
-                reading,
-                misses,
-                answeredOutOfService,
-                model,
-                modelOutdated,
-                liabilities,
-                stay,
-                order);
+                other, reading, misses, answeredOutOfService, model, modelOutdated, liabilities, stay, order);
     }
 
     /** Whether the cluster already has its model and its order. */
@@ -128,6 +124,15 @@ public record BackedUp(
                 && now.capacity() == sensor.capacity();
     }
 
+    /** Whether what it had said holds for the sensor as that is registered now. */
+    boolean isWhere(Sensor now) {
+        Carried.Builder saved = Carried.newBuilder().setStay(stay).setPlace(placeOf(sensor));
+        if (reading != null) {
+            saved.getReadingBuilder().setTakenAtMs(reading.takenAtMillis());
+        }
+        return now.kind().equals(sensor.kind()) && LocationEpochs.isSamePlace(saved.build(), placeOf(now));
+    }
+
     /**
      * Until when this shows that the sensor was not as it is registered {@code now}, or 0 if that is no news. If it was put
      * elsewhere with no move that this cluster saw, only the restore bounds when that was.
@@ -135,12 +140,7 @@ public record BackedUp(
      * @param datesMoves false in a cluster that 0.1.0 created, which may itself have moved the sensor and kept no date
      */
     long elsewhereUntilMillis(Registry.Registered now, long restoredMillis, boolean datesMoves) {
-        Carried.Builder saved = Carried.newBuilder().setStay(stay).setPlace(placeOf(sensor));
-        if (reading != null) {
-            saved.getReadingBuilder().setTakenAtMs(reading.takenAtMillis());
-        }
-        boolean same = now.sensor().kind().equals(sensor.kind())
-                && LocationEpochs.isSamePlace(saved.build(), placeOf(now.sensor()));
+        boolean same = isWhere(now.sensor());
         long knownMillis = now.stay().getSinceMs();
         long untilMillis =
                 same || knownMillis != 0 || !datesMoves ? Math.min(stay.getSinceMs(), restoredMillis) : restoredMillis;
@@ -179,7 +179,7 @@ public record BackedUp(
                 : Optional.empty();
     }
 
-    private Carried owing(Carried known) {
+    Carried owing(Carried known) {
         return known.toBuilder()
                 .setReadCap(ReadCaps.lower(known.getReadCap(), capIn(liabilities)))
                 .setDebtMs(Math.max(known.getDebtMs(), 1_000L * liabilities.debtSeconds()))

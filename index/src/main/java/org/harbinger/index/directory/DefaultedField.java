@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.harbinger.api.SameGateway;
 import org.harbinger.api.SensorDraft;
 import org.harbinger.api.SensorWrite;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,13 @@ enum DefaultedField {
 
     static int givenBy(SensorWrite write) {
         return write instanceof SensorDraft draft ? setOf(field -> field.in(draft) != null) : ALL;
+    }
+
+    /** Whether it takes any field, or any attribute, from what is registered or from the defaults. */
+    static boolean anyLeftOutBy(SensorWrite write) {
+        return write instanceof SameGateway
+                || givenBy(write) != ALL
+                || (write instanceof SensorDraft draft && draft.attributes() == null);
     }
 
     /** By their names in the API. */

@@ -321,13 +321,14 @@ public final class Directory implements Registry {
                         host.background()));
     }
 
-    /** A sensor that was registered again since the backup, and has learnt nothing yet, gets its model back. */
+    /** Before cluster version 11, a registered sensor that has learnt nothing yet gets its model back by an upload. */
     private CompletableFuture<List<Outcome>> restore(
             List<BackedUp> rows, boolean own, Topology topology, RetryDeadline deadline) {
+        boolean uploads = !versions.has(ClusterVersion.RELEASE_0_6);
         return sensors.restore(rows, own, topology.cluster().getSeqFloor(), deadline)
                 .thenCompose(saved -> {
                     Map<String, BackedUp> present = new LinkedHashMap<>();
-                    for (int i = 0; i < rows.size(); i++) {
+                    for (int i = 0; uploads && i < rows.size(); i++) {
                         if (saved.get(i).savedOrThrow().change() == Change.UNCHANGED
                                 && hasLearnt(rows.get(i), topology)) {
                             present.put(rows.get(i).sensor().id(), rows.get(i));

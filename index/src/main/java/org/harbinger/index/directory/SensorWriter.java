@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -20,9 +21,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Refusal;
-import org.harbinger.api.SameGateway;
 import org.harbinger.api.Sensor;
-import org.harbinger.api.SensorDraft;
 import org.harbinger.api.SensorWrite;
 import org.harbinger.cluster.Versions;
 import org.harbinger.index.calls.Futures;
@@ -46,8 +45,6 @@ import org.harbinger.index.metadata.Tickets;
 import org.harbinger.index.metadata.Tickets.Admission;
 import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.metadata.wire.WriteStamp;
-import org.harbinger.index.shard.old.ArmLiabilities;
-import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.Registration;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -61,6 +58,8 @@ import org.slf4j.LoggerFactory;
 final class SensorWriter {
     private static final Logger LOG = LoggerFactory.getLogger(SensorWriter.class);
     private static final String CONTENDED = "others keep changing the same sensor";
+
+    private static final long NO_VERSION = -1;
 
     private final DirectoryCalls directory;
     private final Resolver resolver;
@@ -78,6 +77,10 @@ final class SensorWriter {
      * @param assumesNone whether it is right only if no sensor has the id, even in a backup that has yet to be restored
      */
     private record Plan(Outcome outcome, @Nullable Intent intent, HeapRoom room, boolean assumesNone) {
+        /** For a row that is left alone, even by the stamp. */
+        static final Plan PASSED_OVER =
+                new Plan(Outcome.of(new Saved(Change.UNCHANGED, NO_VERSION)), null, HeapRoom.NONE);
+
         Plan(Outcome outcome, @Nullable Intent intent, HeapRoom room) {
             this(outcome, intent, room, false);
         }
@@ -103,7 +106,7 @@ final class SensorWriter {
 
         /** Whether the row is written to, if only with a stamp. */
         boolean isTaken() {
-            return outcome.refusal() == null;
+            return outcome.refusal() == null && !equals(PASSED_OVER);
         }
 
         Plan assumingNone(boolean assumes) {
@@ -182,9 +185,20 @@ final class SensorWriter {
         private final Map<String, Long> intended = new HashMap<>();
 
         private final Supplier<CompletableFuture<Admission>> admission;
+        private final boolean isUnordered;
+
+        /** For writes that undo no other. They give way to none, and leave each row's stamp as it is. */
+        Call(RetryDeadline deadline) {
+            this.deadline = deadline;
+            this.isUnordered = true;
+            this.admission = () -> deadline.retry(metadata::refresh)
+                    .thenApply(topology ->
+                            new Admission(new WriteOrder(topology.epoch(), 0, 0, Long.MAX_VALUE, true), topology));
+        }
 
         Call(RetryDeadline deadline, int rows) {
             this.deadline = deadline;
+            this.isUnordered = false;
             this.admission = rows == 1 ? tickets.admitSoon(deadline) : () -> tickets.admit(deadline);
             tickets.prepare(deadline);
         }
@@ -299,52 +313,77 @@ final class SensorWriter {
      */
     CompletableFuture<List<Outcome>> restore(
             List<BackedUp> sensors, boolean own, long seqFloor, RetryDeadline deadline) {
-        return restoreAsTheyAre(sensors, own, seqFloor, deadline).thenCompose(outcomes -> {
-            List<BackedUp> crowdedOut = IntStream.range(0, sensors.size())
-                    .filter(i -> isRefusedFor(ShareClaims.PARAMETER, outcomes.get(i)))
-                    .mapToObj(i -> sensors.get(i).withoutShare())
-                    .toList();
-            if (crowdedOut.isEmpty()) {
-                return CompletableFuture.completedFuture(outcomes);
-            }
-            crowdedOut.forEach(one -> LOG.warn(
-                    "Restoring sensor {} with reads_per_hour 0, since its device has no room",
-                    one.sensor().id()));
-            return restoreAsTheyAre(crowdedOut, own, seqFloor, deadline).thenApply(again -> {
-                Iterator<Outcome> next = again.iterator();
-                return outcomes.stream()
-                        .map(first -> isRefusedFor(ShareClaims.PARAMETER, first) ? next.next() : first)
-                        .toList();
-            });
-        });
+        return restoreAsTheyAre(sensors, own, seqFloor, deadline)
+                .thenCompose(outcomes -> againIfRefused(ShareClaims.PARAMETER, sensors, outcomes, crowdedOut -> {
+                    crowdedOut.forEach(one -> LOG.warn(
+                            "Restoring sensor {} with reads_per_hour 0, since its device has no room",
+                            one.sensor().id()));
+                    return restoreAsTheyAre(
+                            crowdedOut.stream().map(BackedUp::withoutShare).toList(), own, seqFloor, deadline);
+                }));
     }
 
+    /**
+     * A later write that has removed a sensor stands. So does one that has changed it, but the sensor still needs what that write left
+     * out. Completing it undoes no write, so that takes no place in their order.
+     */
     private CompletableFuture<List<Outcome>> restoreAsTheyAre(
             List<BackedUp> sensors, boolean own, long seqFloor, RetryDeadline deadline) {
-        Call call = new Call(deadline, sensors.size());
-        return deadline.untilAll(
+        return restoreBy(new Call(deadline, sensors.size()), sensors, own, seqFloor)
+                .thenCompose(outcomes -> againIfRefused(
+                        Ticket.HEADER,
                         sensors,
-                        CONTENDED,
-                        open -> resolve(
-                                        open.stream()
-                                                .<SensorWrite>map(BackedUp::sensor)
-                                                .toList(),
-                                        deadline)
-                                .thenCompose(found -> tryAll(
-                                        found.stream()
-                                                .map(one -> Assumptions.hasUnknownPast(one.row(), metadata.topology())
-                                                        ? Assumptions.withKnownPast(one)
-                                                        : one)
-                                                .toList(),
-                                        IntStream.range(0, open.size())
-                                                .mapToObj(i -> plan(open.get(i), found.get(i), own, seqFloor))
-                                                .toList(),
-                                        call)))
-                .thenApply(outcomes -> outcomes.stream()
-                        .map(outcome -> isRefusedFor(Ticket.HEADER, outcome)
-                                ? Outcome.of(new Saved(Change.UNCHANGED, 0))
-                                : outcome)
-                        .toList());
+                        outcomes,
+                        overtaken -> restoreBy(new Call(deadline), overtaken, own, seqFloor)));
+    }
+
+    private CompletableFuture<List<Outcome>> restoreBy(Call call, List<BackedUp> sensors, boolean own, long seqFloor) {
+        boolean joins = assumptions.versions().has(ClusterVersion.RELEASE_0_6);
+        return call.deadline.untilAll(
+                sensors,
+                CONTENDED,
+                open -> resolver.resolve(
+                                open.stream().map(one -> one.sensor().id()).toList(), joins, call.deadline)
+                        .thenCompose(found -> tryAll(
+                                found.stream()
+                                        .map(one -> Assumptions.hasUnknownPast(one.row(), metadata.topology())
+                                                ? Assumptions.withKnownPast(one)
+                                                : one)
+                                        .toList(),
+                                IntStream.range(0, open.size())
+                                        .mapToObj(i ->
+                                                call.isUnordered && found.get(i).sensor() == null
+                                                        ? Plan.PASSED_OVER
+                                                        : plan(new RestoredRow(
+                                                                open.get(i),
+                                                                found.get(i),
+                                                                own,
+                                                                seqFloor,
+                                                                metadata.topology(),
+                                                                assumptions)))
+                                        .toList(),
+                                call)));
+    }
+
+    /** The {@code outcomes}, with those of a second try in place of the refusals for {@code parameter}. */
+    private static CompletableFuture<List<Outcome>> againIfRefused(
+            String parameter,
+            List<BackedUp> sensors,
+            List<Outcome> outcomes,
+            Function<List<BackedUp>, CompletableFuture<List<Outcome>>> secondTry) {
+        List<BackedUp> refused = IntStream.range(0, sensors.size())
+                .filter(i -> isRefusedFor(parameter, outcomes.get(i)))
+                .mapToObj(sensors::get)
+                .toList();
+        if (refused.isEmpty()) {
+            return CompletableFuture.completedFuture(outcomes);
+        }
+        return secondTry.apply(refused).thenApply(again -> {
+            Iterator<Outcome> next = again.iterator();
+            return outcomes.stream()
+                    .map(first -> isRefusedFor(parameter, first) ? next.next() : first)
+                    .toList();
+        });
     }
 
     private static boolean isRefusedFor(String parameter, Outcome outcome) {
@@ -576,43 +615,15 @@ final class SensorWriter {
                                 found,
                                 Registrations.intentFor(sensor),
                                 HeapRoom.of(old == null ? null : old.sensor(), sensor))
-                        .assumingNone(old == null
-                                && (write instanceof SameGateway
-                                        || (write instanceof SensorDraft draft && draft.leavesFieldsOut())));
+                        .assumingNone(old == null && DefaultedField.anyLeftOutBy(write));
     }
 
-    /**
-     * A sensor that is registered keeps the fields that were given, and learns of a move that the backup shows. The cluster's
-     * {@code own} backup fills in no field, and its liabilities can be news only if a recovery has lost writes.
-     */
-    private Plan plan(BackedUp backedUp, Found found, boolean own, long seqFloor) {
-        Registered present = found.sensor();
-        long restoredMillis = metadata.topology().cluster().getRepairs().getRestoredAtMs();
-        boolean historyLost = !own || metadata.topology().epoch() != 0;
-        boolean hasArms = !assumptions.versions().has(ClusterVersion.RELEASE_0_5);
-        BackedUp saved = hasArms ? backedUp : backedUp.withoutArms(historyLost);
-        if (present == null) {
-            Carried tombstone = found.row().getTombstone();
-            Intent.Builder intent = saved.intent(tombstone, seqFloor, restoredMillis, hasArms).toBuilder();
-            if (historyLost && hasArms) {
-                intent.getSensorBuilder().setOwed(ArmLiabilities.UNSEEN_ARM);
-            }
-            return Plan.of(found, intent.build(), HeapRoom.LASTING);
-        }
-        long untilMillis = saved.elsewhereUntilMillis(
-                present, restoredMillis, metadata.topology().cluster().getId() != 0);
-        Sensor completed = own ? present.sensor() : Assumptions.completed(found, present.sensor(), saved.sensor());
-        boolean mayLackArm = ArmLiabilities.mayLackArm(found.carried(), own);
-        Optional<Carried> owed = !historyLost
-                ? Optional.empty()
-                : hasArms ? saved.armsBeyond(present, mayLackArm) : saved.owedBeyond(present);
-        if (untilMillis == 0 && owed.isEmpty() && completed.equals(present.sensor())) {
-            return Plan.of(found, null, HeapRoom.NONE);
-        }
-        Intent.Builder intent = Registrations.intentFor(completed).toBuilder();
-        intent.getSensorBuilder().setElsewhereUntilMs(untilMillis);
-        owed.ifPresent(intent.getSensorBuilder()::setOwed);
-        return new Plan(
-                Outcome.of(new Saved(Change.UNCHANGED, found.row().getEpoch() + 1L)), intent.build(), HeapRoom.LASTING);
+    private static Plan plan(RestoredRow restored) {
+        Found found = restored.found();
+        Intent intent = restored.intent();
+        return intent == null || found.sensor() == null
+                ? Plan.of(found, intent, intent == null ? HeapRoom.NONE : HeapRoom.LASTING)
+                : new Plan(
+                        Outcome.of(new Saved(Change.UNCHANGED, found.row().getEpoch() + 1L)), intent, HeapRoom.LASTING);
     }
 }

@@ -5,6 +5,7 @@ import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.forecast.Forecaster;
+import org.harbinger.core.forecast.model.Habits;
 import org.harbinger.core.geo.Cells;
 import org.harbinger.core.ledger.Ledger;
 import org.harbinger.core.table.SensorTable;
@@ -138,7 +139,7 @@ final class Registrar {
         if (slot == SensorTable.NO_SLOT) {
             arrive(row, command);
             ImpossibleValues.forgetOverCapacity(state, table.slotOf(row.getId()));
-            settleLedger(row);
+            settle(row, command);
             return OK;
         }
         if (!state.isWritable(table.cell(slot))) {
@@ -182,8 +183,8 @@ final class Registrar {
         }
         ImpossibleValues.forgetOverCapacity(state, table.slotOf(row.getId()));
         table.setFlag(table.slotOf(row.getId()), SensorTable.LISTENED, listened);
-        if (dailyLimit != 0 && dailyLimit != row.getReadsPerDay()) {
-            forgiveDailyDebt(table.slotOf(row.getId()));
+        if (!state.uses(ClusterVersion.RELEASE_0_6) && dailyLimit != 0 && dailyLimit != row.getReadsPerDay()) {
+            boundDebt(table.slotOf(row.getId()));
         }
         if (!row.getReports()) {
             table.setFlag(table.slotOf(row.getId()), SensorTable.UNARMABLE | SensorTable.OFFENDER, false);
@@ -193,9 +194,44 @@ final class Registrar {
             state.unvouch(table.slotOf(row.getId()));
         }
         keepOutOfServiceTime(table.slotOf(row.getId()), outOfService, command.getAtMs());
-        settleLedger(row);
+        settle(row, command);
         forgetUntil(table.slotOf(row.getId()), row.getElsewhereUntilMs());
         return OK;
+    }
+
+    /** Every sensor that is placed ends here, whether it has just arrived or was here already. */
+    private void settle(Registration row, Place command) {
+        if (state.uses(ClusterVersion.RELEASE_0_6)) {
+            forgetUntil(table.slotOf(row.getId()), row.getElsewhereUntilMs());
+            takeSavedEvidence(row, command);
+            boundDebt(table.slotOf(row.getId()));
+        }
+        settleLedger(row);
+    }
+
+    /** Installs a registered sensor anew, as one from a backup is installed, if the backup knows anything more of it. */
+    private void takeSavedEvidence(Registration row, Place command) {
+        Carried saved = row.getOwed();
+        if (!saved.getKind().equals(state.kindSpec.getName()) || isForDeletedKind(saved)) {
+            return;
+        }
+        int slot = table.slotOf(row.getId());
+        numberWaitingPush(slot);
+        Carried here = carried(slot);
+        Carried joined = new SavedEvidence(state.contents.kind(), here, saved, command.getAtMs()).joined();
+        if (joined.equals(here)) {
+            return;
+        }
+        reinstall(slot, row, joined, 0, command);
+        int installed = table.slotOf(row.getId());
+        if (here.getModelVersion() > 0 && !joined.getModel().equals(here.getModel())) {
+            // An upload here was acknowledged, so its habits stay.
+            byte[] habits = Habits.alone(state.contents.kind(), here.getModel().toByteArray());
+            if (!Habits.isBlank(state.contents.kind(), habits)) {
+                state.contents.forecaster().uploadModel(installed, habits);
+            }
+        }
+        ImpossibleValues.forgetOverCapacity(state, installed);
     }
 
     private boolean isStillListenedTo(int slot, Registration row) {
@@ -206,8 +242,8 @@ final class Registrar {
                 && table.lon(slot) == row.getLon();
     }
 
-    /** A limit that has been raised or lifted must not hold a sensor back for the rest of the old one's interval, which may be a day. */
-    private void forgiveDailyDebt(int slot) {
+    /** No past contact needs a greater debt than this under the sensor's present limits, whatever limits it had then. */
+    private void boundDebt(int slot) {
         long mostMillis = Math.max(
                 Ledger.afterQuietHour(0), Ledger.spentMillis(state.readsPerHour(slot), table.readsPerDay(slot)));
         if (state.debtMillis(slot) > mostMillis) {
@@ -304,9 +340,12 @@ final class Registrar {
 
     private void moveWithin(int oldSlot, Registration row, Place command) {
         numberWaitingPush(oldSlot);
-        Carried carried = carried(oldSlot);
+        reinstall(oldSlot, row, carried(oldSlot), table.sentTickMillis(oldSlot), command);
+    }
+
+    private void reinstall(int oldSlot, Registration row, Carried carried, long sentTickMillis, Place command) {
         state.retire(oldSlot, change);
-        int slot = state.install(row.toBuilder().setCarried(carried).build(), change, table.sentTickMillis(oldSlot));
+        int slot = state.install(row.toBuilder().setCarried(carried).build(), change, sentTickMillis);
         table.setFullAtMillis(slot, table.fullAtMillis(oldSlot));
         forgetIfElsewhere(slot, carried, command);
     }

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Random;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -18,6 +19,7 @@ import org.harbinger.api.Attributes;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Reach;
 import org.harbinger.api.Sensor;
+import org.harbinger.api.SensorDraft;
 import org.harbinger.core.forecast.model.Fitter;
 import org.harbinger.core.forecast.model.History;
 import org.harbinger.index.ShardReplicas;
@@ -28,6 +30,8 @@ import org.harbinger.index.shard.wire.Place;
 import org.harbinger.index.shard.wire.Registration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Takes every stored field of a sensor through every path that copies it. Each path names the fields that it may change, and must
@@ -36,6 +40,7 @@ import org.junit.jupiter.api.Test;
 class EveryFieldTest {
     private static final String COMMON = """
             version: 1 gateway: "north" lat: 51.5 lon: -0.12 name: "Quay" capacity: 20 reads_per_hour: 10 paused: true
+            reads_per_day: 1
             """;
 
     /** No one sensor can have every field. */
@@ -54,7 +59,7 @@ class EveryFieldTest {
               out_of_service_at { earliest_ms: LATELY latest_ms: LATELY }
               read_cap: 25
             }""", """
-            id: "sleeper" heartbeat_s: 3600 on_wake: true reads_per_day: 24 carried {
+            id: "sleeper" heartbeat_s: 3600 on_wake: true carried {
               debt_ms: 80000000 last_seq: 9 kind: "bike-dock" model_version: 3
               reading { value: 7 seq: 8 taken_at_ms: LATELY }
               stay { since_ms: EARLIER }
@@ -126,17 +131,14 @@ class EveryFieldTest {
 
     @Test
     void aRestartKeepsAll() {
-        List<String> servers = cluster.running();
-        servers.forEach(server -> cluster.machine(server).crash());
-        servers.forEach(cluster::start);
-        cluster.listAll();
+        restart(cluster);
 
         assertChangedAtMost(cluster, "");
     }
 
     @Test
     void splitsKeepAll() {
-        split();
+        split(cluster);
 
         assertChangedAtMost(cluster, "");
     }
@@ -165,7 +167,7 @@ class EveryFieldTest {
 
     @Test
     void aMoveToAnotherShardForgetsOnlyWhatWasSaidAtTheOldPlace() {
-        split();
+        split(cluster);
         putAll(-40, "a");
         putAll(80, "a");
 
@@ -194,12 +196,64 @@ class EveryFieldTest {
     @Test
     void aRestoreIntoAnotherClusterKeepsWhatCannotBeLearntAgain() {
         Backup backup = Backup.of(cluster);
-        TestCluster next = SuccessiveClustersTest.successorOf(cluster);
-        next.gateway("north").crash();
+        TestCluster next = quietSuccessor();
         backup.restoreInto(next);
 
         // The stay has the date of the last move too.
         assertChangedAtMost(next, DOUBTED + SCHEDULE + "version carried.model_version carried.moved_at_ms");
+    }
+
+    /** The twin only restores. Whatever else the other cluster goes through, before its last restore or after, it must end the same. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+    void anyPathsAroundARestoreEndAsTheRestoreAlone(long seed) {
+        Backup backup = Backup.of(cluster);
+        TestCluster twin = quietSuccessor();
+        backup.restoreInto(twin);
+        before.replaceAll((id, _) -> stored(twin, id));
+        TestCluster next = quietSuccessor();
+        Runnable importing = () -> next.await(next.registry()
+                .putAll(before.keySet().stream()
+                        .map(id -> new SensorDraft(id, TestCluster.KIND, "north", 51.5, -0.12, null, null, null, null))
+                        .toList()));
+        List<Runnable> paths =
+                List.of(importing, () -> restart(next), () -> split(next), () -> backup.restoreInto(next));
+        Random random = new Random(seed);
+        Runnable wander = () -> random.ints(random.nextInt(3), 0, paths.size())
+                .forEach(n -> paths.get(n).run());
+
+        importing.run();
+        wander.run();
+        backup.restoreInto(next);
+        wander.run();
+
+        before.values().forEach(fields -> NEVER_FALL.forEach(path -> fields.put(path, 1L)));
+        assertChangedAtMost(next, "version carried.last_seq carried.reading.seq carried.out_of_service_at.latest_ms");
+    }
+
+    @Test
+    void aSecondRestoreWritesNoSensor() {
+        Backup backup = Backup.of(cluster);
+        TestCluster next = quietSuccessor();
+        backup.restoreInto(next);
+        before.replaceAll((id, _) -> stored(next, id));
+
+        backup.restoreInto(next);
+
+        assertChangedAtMost(next, DOUBTED);
+    }
+
+    private TestCluster quietSuccessor() {
+        TestCluster next = SuccessiveClustersTest.successorOf(cluster);
+        next.gateway("north").crash();
+        return next;
+    }
+
+    private static void restart(TestCluster cluster) {
+        List<String> servers = cluster.running();
+        servers.forEach(server -> cluster.machine(server).crash());
+        servers.forEach(cluster::start);
+        cluster.listAll();
     }
 
     @Test
@@ -211,7 +265,7 @@ class EveryFieldTest {
         assertChangedAtMost(cluster, DOUBTED + "carried.reading");
     }
 
-    private void split() {
+    private static void split(TestCluster cluster) {
         cluster.register(4 * TestCluster.SHARD_SENSORS);
         cluster.runSeconds(40);
         assertThat(cluster.node().topology().shardsOf(TestCluster.KIND)).hasSizeGreaterThan(1);
@@ -241,7 +295,7 @@ class EveryFieldTest {
                 id.equals("unread") ? "post" : "",
                 id.equals("sleeper") ? 3_600 : 0,
                 id.equals("sleeper") ? Reach.ON_WAKE : Reach.ALWAYS,
-                id.equals("sleeper") ? 24 : 0);
+                1);
     }
 
     /** A debt may shrink only by the time that has passed. */

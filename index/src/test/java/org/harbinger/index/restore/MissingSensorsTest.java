@@ -2,9 +2,12 @@ package org.harbinger.index.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.reflect.RecordComponent;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.harbinger.api.PushedReading;
+import org.harbinger.api.Reach;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
 import org.harbinger.api.SensorDraft;
@@ -52,6 +55,53 @@ class MissingSensorsTest {
 
         backup.restoreInto(cluster);
         assertThat(cluster.await(cluster.registry().get(sensor.id())).sensor()).isEqualTo(sensor);
+    }
+
+    /** The fields are taken from the draft's own list, so a new one is tried too. */
+    @Test
+    void aWriteThatLeavesOutAnyOneFieldIsRefused() {
+        cluster.await(cluster.admin().markRestore(true));
+        SensorDraft whole = new SensorDraft(
+                "new",
+                TestCluster.KIND,
+                "north",
+                51.5,
+                -0.12,
+                "",
+                0,
+                9,
+                false,
+                false,
+                false,
+                Map.of(),
+                null,
+                null,
+                "",
+                0,
+                Reach.ALWAYS,
+                0);
+        List<RecordComponent> fields = List.of(SensorDraft.class.getRecordComponents());
+
+        assertThat(fields.subList(5, fields.size()))
+                .filteredOn(field -> !List.of("attributeChanges", "sameSensor").contains(field.getName()))
+                .hasSizeGreaterThan(10)
+                .allSatisfy(field -> assertThat(
+                                cluster.refusal(cluster.registry().put(without(field, whole))))
+                        .hasMessageContaining("leaves out fields"));
+        assertThat(cluster.await(cluster.registry().put(whole)).change()).isEqualTo(Registry.Change.CREATED);
+    }
+
+    private static SensorDraft without(RecordComponent left, SensorDraft whole) throws ReflectiveOperationException {
+        RecordComponent[] fields = SensorDraft.class.getRecordComponents();
+        Object[] values = new Object[fields.length];
+        for (int i = 0; i < fields.length; i++) {
+            values[i] = fields[i].getName().equals(left.getName())
+                    ? null
+                    : fields[i].getAccessor().invoke(whole);
+        }
+        return SensorDraft.class
+                .getConstructor(Stream.of(fields).map(RecordComponent::getType).toArray(Class<?>[]::new))
+                .newInstance(values);
     }
 
     @Test

@@ -9,6 +9,10 @@ import org.harbinger.api.Sensor;
 import org.harbinger.api.SensorDraft;
 import org.harbinger.api.SensorWrite;
 import org.harbinger.index.TestCluster;
+import org.harbinger.index.calls.Precondition;
+import org.harbinger.index.calls.RequestArrival;
+import org.harbinger.index.directory.BackedUp;
+import org.harbinger.index.directory.Registry.BulkResult;
 import org.harbinger.index.directory.Registry.Registered;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -95,6 +99,26 @@ class RegisteredBeforeRestoreTest {
                         Map.of("zone", "B", "owner", "city"),
                         "post"));
         assertThat(get("b").sensor()).isEqualTo(dock("b"));
+    }
+
+    /** The restore's request has taken its ticket, and an import with a later one gets to the sensors first. */
+    @Test
+    void aLaterImportKeepsOutNoFieldAndALaterRemovalStands() {
+        put(bare("a"), bare("c"));
+        next.await(next.admin().markRestore(true));
+        next.await(next.admin().beginRestore(0, 1, false));
+        String held = next.await(next.registry().tickets(1)).getFirst();
+        next.runSeconds(1);
+        put(bare("a"));
+        next.await(next.registry().delete("c"));
+        RequestArrival arrival =
+                new RequestArrival(next.node().clock(), 0, null, new RequestArrival.Terms(held, 1, Precondition.NONE));
+
+        BulkResult restored = next.await(arrival.during(() -> next.admin()
+                .restoreSensors(backup.sensors().stream().map(BackedUp::of).toList())));
+
+        assertThat(restored.refused()).isEmpty();
+        assertThat(next.listAll()).map(Registered::sensor).containsExactlyInAnyOrder(SAVED, SIBLING);
     }
 
     @Test
