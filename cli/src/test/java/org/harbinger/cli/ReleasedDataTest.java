@@ -35,7 +35,8 @@ class ReleasedDataTest {
             Path.of("src/test/resources/released/aa481e6"),
             Path.of("src/test/resources/released/a22198db"),
             Path.of("src/test/resources/released/6146ec24"),
-            Path.of("src/test/resources/released/3c08a826"));
+            Path.of("src/test/resources/released/3c08a826"),
+            Path.of("src/test/resources/released/a77d042a"));
 
     private static final String TOKEN = "hbo_the-token-of-the-sample-data-folder";
     private static final List<Sensor> SENSORS = List.of(

@@ -15,6 +15,10 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
+import org.harbinger.api.ClusterVersion;
+import org.harbinger.index.feed.FeedLog;
+import org.harbinger.index.feed.LoneFeedLog;
+import org.harbinger.index.feed.wire.FeedState;
 import org.harbinger.index.shard.wire.Command;
 import org.harbinger.index.shard.wire.LastReading;
 import org.harbinger.index.shard.wire.Open;
@@ -57,28 +61,47 @@ class ReleasedLogTest {
         });
     }
 
-    /** The rows are compared with the very bytes of that release, since it may be put back beside this one. */
+    /** The rows are compared with the very bytes of these releases. The first part of a sample is of the version before the rest. */
     @ParameterizedTest
-    @ValueSource(strings = {"count", "continuous", "two-state"})
-    void shouldPassThroughTheVeryStatesOfTheLastRelease(String family) throws IOException {
-        String samples = System.getProperty("released.logs", "src/test/resources/released/3c08a826-logs.zip");
+    @CsvSource({
+        "3c08a826, count, , SAFER_RULES",
+        "3c08a826, continuous, , SAFER_RULES",
+        "3c08a826, two-state, , SAFER_RULES",
+        "a77d042a, count, SAFER_RULES, RELEASE_0_5",
+        "a77d042a, continuous, SAFER_RULES, RELEASE_0_5",
+        "a77d042a, two-state, SAFER_RULES, RELEASE_0_5"
+    })
+    void shouldPassThroughTheVeryStatesOfARelease(
+            String release, String family, ClusterVersion first, ClusterVersion rest) throws IOException {
+        String samples = System.getProperty(release + ".logs", "src/test/resources/released/" + release + "-logs.zip");
         for (String sample : samples.split(",", -1)) {
             try (FileSystem zip = FileSystems.newFileSystem(Path.of(sample))) {
-                ShardState steady = emptyLike(read(zip.getPath(family + ".0.snapshot")));
-                ShardState restarted = emptyLike(read(zip.getPath(family + ".0.snapshot")));
+                ShardImage shape = read(zip.getPath(family + ".0.snapshot"));
+                ShardState steady = withFeed(emptyLike(shape), FeedState.getDefaultInstance());
+                ShardState restarted = withFeed(emptyLike(shape), FeedState.getDefaultInstance());
                 for (int part = 0; part < SampleLogs.PARTS; part++) {
                     ShardImage released = read(zip.getPath(family + "." + part + ".snapshot"));
+                    ClusterVersion rules = part == 0 ? first : rest;
                     for (ShardState state : List.of(steady, restarted)) {
-                        if (part == 1) {
-                            state.takeSaferRules();
+                        if (rules != null) {
+                            state.takeRules(rules);
                         }
                         replay(zip.getPath(family + "." + part + ".log"), state);
                         assertSame(ShardImage.capture(state).get(), released, sample + ", part " + part);
                     }
-                    restarted = released.toState(new SplittableRandom(1), 0);
+                    restarted = withFeed(
+                            released.toState(new SplittableRandom(1), 0),
+                            released.header().getFeed());
                 }
             }
         }
+    }
+
+    private static ShardState withFeed(ShardState state, FeedState stored) {
+        FeedLog feed = LoneFeedLog.create();
+        feed.restore(stored);
+        state.feed.attach(feed);
+        return state;
     }
 
     private static void assertSame(ShardImage replayed, ShardImage released, String where) {

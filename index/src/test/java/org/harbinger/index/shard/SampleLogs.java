@@ -7,11 +7,13 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.harbinger.api.Attributes;
+import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Family;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Sensor;
@@ -19,11 +21,14 @@ import org.harbinger.api.WireNames;
 import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.core.geo.Cells;
 import org.harbinger.core.table.SensorTable;
+import org.harbinger.index.feed.FeedLog;
+import org.harbinger.index.feed.LoneFeedLog;
 import org.harbinger.index.shard.old.SharedBudget;
 import org.harbinger.index.shard.old.UnseenArms;
 import org.harbinger.index.shard.wire.ArmNews;
 import org.harbinger.index.shard.wire.ArmOrigin;
 import org.harbinger.index.shard.wire.ArmTerms;
+import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.Charge;
 import org.harbinger.index.shard.wire.Close;
 import org.harbinger.index.shard.wire.Command;
@@ -44,21 +49,21 @@ import org.harbinger.index.shard.wire.UploadModels;
 
 /**
  * Writes a release's sample for {@link ReleasedLogTest}: for each family, random commands for a new shard, with every
- * field set as that release sets it, and a snapshot after each part of them. The first part is of cluster version 8, and the
- * rest of 9. Run it against the release's classes, with the name of a new zip file and a seed.
+ * field set as that release sets it, and a snapshot after each part of them. The first part is of cluster version 9, and the
+ * rest of 10. Run it against the release's classes, with the name of a new zip file and a seed.
  */
 final class SampleLogs {
     static final int PARTS = 8;
 
     private static final int SENSORS = 12;
-    private static final int COMMANDS = 6_400;
+    private static final int COMMANDS = 9_600;
     private static final long START_MILLIS = 1_800_000_000_000L;
 
     private final Map<String, Registration> placed = new HashMap<>();
+    private final List<Push> pushed = new ArrayList<>();
     private final SplittableRandom random;
     private final Kind kind;
     private final ShardState state;
-    private boolean safer;
     private long version;
     private long tickMillis;
 
@@ -67,6 +72,7 @@ final class SampleLogs {
         this.random = new SplittableRandom(10 * seed + kind.family().ordinal());
         Open.Builder open = Open.newBuilder().setKind(KindSpecs.of(kind, 1)).setToCell(Long.MAX_VALUE);
         this.state = ShardImage.empty(open.build()).toState(new SplittableRandom(1), 0);
+        state.feed.attach(LoneFeedLog.create());
     }
 
     public static void main(String[] arguments) throws IOException {
@@ -85,10 +91,7 @@ final class SampleLogs {
     }
 
     private void write(int part, OutputStream log, OutputStream snapshot) throws IOException {
-        if (part == 1) {
-            state.takeSaferRules();
-            safer = true;
-        }
+        state.takeRules(part == 0 ? ClusterVersion.SAFER_RULES : ClusterVersion.RELEASE_0_5);
         for (int step = part * COMMANDS / PARTS; step < (part + 1) * COMMANDS / PARTS; step++) {
             Command command = command(step);
             command.writeDelimitedTo(log);
@@ -98,6 +101,13 @@ final class SampleLogs {
     }
 
     static void apply(ShardState state, Command command) {
+        FeedLog feed = state.feed.log();
+        if (feed != null) {
+            feed.begin(
+                    command.hasContacts()
+                            ? command.getContacts().getAtMs()
+                            : command.getObserve().getAtMs());
+        }
         switch (command.getCommandCase()) {
             case CONTACTS -> Accounts.apply(state, command.getContacts(), (_, _) -> {});
             case OBSERVE -> Pushes.apply(state, command.getObserve());
@@ -119,7 +129,7 @@ final class SampleLogs {
                     .setCautious(true)
                     .setKeepsMoveDates(true)
                     .setRestoredAtMs(START_MILLIS + tickMillis));
-        } else if (random.nextInt(4) == 0) {
+        } else if (random.nextInt(3) == 0) {
             command.setObserve(pushes());
         } else if (random.nextInt(40) == 0) {
             command.setUploadModels(history());
@@ -155,8 +165,12 @@ final class SampleLogs {
                         .setLat(51.5)
                         .setLon(random.nextInt(100) * 1e-4)
                         .setReadsPerHour(30)
-                        .setReports(true);
-        switch (random.nextInt(9)) {
+                        .setReports(state.hasArms());
+        row.setReports(row.getReports() && state.hasArms());
+        switch (random.nextInt(state.hasArms() ? 9 : 12)) {
+            case 9 -> row.setHeartbeatS(random.nextInt(3) * 300);
+            case 10 -> row.setReadsPerDay(random.nextBoolean() ? 0 : random.nextInt(1, 200));
+            case 11 -> row.setOnWake(random.nextInt(4) == 0);
             case 8 -> row.setDevice(row.getReports() || random.nextBoolean() ? "" : "post");
             case 0, 1 -> row.setLat(51.5 + random.nextInt(4) * 5e-5);
             case 2 ->
@@ -165,13 +179,20 @@ final class SampleLogs {
             case 3 -> row.setGateway("g" + random.nextInt(2));
             case 4 -> row.setReadsPerHour(random.nextBoolean() ? 30 : random.nextInt(1, 31));
             case 5 -> row.setOutOfService(random.nextInt(4) == 0);
-            case 6 -> row.setReports(row.getDevice().isEmpty() && random.nextInt(4) > 0);
+            case 6 -> row.setReports(state.hasArms() && row.getDevice().isEmpty() && random.nextInt(4) > 0);
             default -> row.setCapacity(kind.family() == Family.COUNT ? random.nextInt(5) * 10 : 0);
         }
         placed.put(id, row.setVersion(++version).build());
         if (random.nextInt(20) == 0) {
-            row.setOwed(UnseenArms.OWED);
+            row.setOwed(
+                    state.hasArms()
+                            ? UnseenArms.OWED
+                            : Carried.newBuilder()
+                                    .setDebtMs(random.nextInt(600_000))
+                                    .setReadCap(random.nextInt(3) * 10)
+                                    .build());
         }
+        row.setClearsReadCap(!state.hasArms() && random.nextInt(10) == 0);
         command.getPlaceBuilder()
                 .addRows(row)
                 .setAtMs(START_MILLIS + tickMillis)
@@ -180,18 +201,42 @@ final class SampleLogs {
 
     private Observe.Builder pushes() {
         long nowMillis = START_MILLIS + tickMillis;
+        Observe.Builder entry = Observe.newBuilder().setAtMs(nowMillis).addAllDue(Pushes.due(state, nowMillis));
+        for (int lines = random.nextInt(1, 5); lines > 0; lines--) {
+            boolean repeats = !pushed.isEmpty() && random.nextInt(5) == 0;
+            Push push = repeats ? pushed.get(Math.max(0, pushed.size() - random.nextInt(1, 20))) : push(nowMillis);
+            pushed.add(push);
+            entry.addPushes(push);
+        }
+        if (!state.hasArms() && random.nextInt(200) == 0) {
+            entry.addDeafGateways("g" + random.nextInt(2));
+        }
+        return entry;
+    }
+
+    private Push push(long nowMillis) {
         long takenMillis = nowMillis - random.nextInt(-3_000, random.nextBoolean() ? 15_000 : 300_000);
+        takenMillis -= random.nextInt(3) == 0 ? takenMillis % 1_000 : 0;
         Push.Builder push = Push.newBuilder()
                 .setId("d" + random.nextInt(SENSORS))
                 .setTakenAtMs(takenMillis)
                 .setAheadMs((int) Math.max(0, takenMillis - nowMillis));
-        if (safer && random.nextInt(3) == 0) {
+        if (random.nextInt(3) == 0) {
             push.setAsOfMs(nowMillis - random.nextInt(20_000)).setReopens(random.nextInt(5) == 0);
         }
-        return Observe.newBuilder()
-                .setAtMs(nowMillis)
-                .addPushes(random.nextInt(6) == 0 ? push : push.setValue(value()))
-                .addAllDue(Pushes.due(state, nowMillis));
+        if (!state.hasArms()) {
+            push.setSource(random.nextInt(3));
+            if (random.nextInt(4) == 0) {
+                push.setSpanMs(random.nextInt(3) * random.nextInt(20_000));
+            }
+            if (random.nextInt(8) == 0) {
+                return push.setUnknown(true)
+                        .clearReopens()
+                        .setMisdated(random.nextInt(5) == 0)
+                        .build();
+            }
+        }
+        return (random.nextInt(6) == 0 ? push : push.setValue(value())).build();
     }
 
     private UploadModels.Builder history() {
@@ -239,7 +284,7 @@ final class SampleLogs {
         if (table.has(slot, SensorTable.CHARGED)) {
             return entry.addCloses(answer(id, table.lastSeq(slot)));
         }
-        if (random.nextInt(12) == 0) {
+        if (state.hasArms() && random.nextInt(12) == 0) {
             return entry.addArms(ArmNews.newBuilder()
                     .setId(id)
                     .setOrigin(ArmOrigin.newBuilder()
@@ -247,7 +292,7 @@ final class SampleLogs {
                             .setBudget(30))
                     .setGatewayGone(random.nextInt(4) == 0));
         }
-        if (random.nextInt(4) == 0) {
+        if (state.hasArms() && random.nextInt(4) == 0) {
             return entry.addCrossings(Crossing.newBuilder()
                     .setReport(answer(id, table.seq(slot) + random.nextInt(3))
                             .setAgeMs(random.nextInt(20_000))
@@ -275,7 +320,7 @@ final class SampleLogs {
                 .setGapMs((int) SharedBudget.leastGapMillis(30))
                 .setBurst(1)
                 .setPeriodMs(60_000);
-        return switch (random.nextInt(4)) {
+        return switch (state.hasArms() ? random.nextInt(4) : 2) {
             case 0 -> charge.setArm(arm).setBudget(budget);
             case 1 -> charge.setArm(ArmTerms.getDefaultInstance()).setBudget(budget);
             default -> charge;
@@ -289,7 +334,7 @@ final class SampleLogs {
                 .setEndingValue(random.nextInt(4) > 0 ? Ending.ENDING_READING_VALUE : random.nextInt(6))
                 .setValue(value())
                 .setAgeMs(random.nextInt(600_000))
-                .setHeldValue(random.nextBoolean() ? Held.HELD_ARMED_VALUE : random.nextInt(5))
+                .setHeldValue(!state.hasArms() ? 0 : random.nextBoolean() ? Held.HELD_ARMED_VALUE : random.nextInt(5))
                 .setHeardAtMs(START_MILLIS + tickMillis)
                 .setEndpoint(random.nextInt(20) == 0 ? random.nextInt(4) * 7L : 7)
                 .setOnlyEndpoint(random.nextInt(8) > 0)

@@ -35,7 +35,8 @@ import org.junit.jupiter.params.provider.CsvSource;
     "aa481e6, 21400, false",
     "a22198db, 19400, true",
     "6146ec24, 21400, true",
-    "3c08a826, 21400, true"
+    "3c08a826, 21400, true",
+    "a77d042a, 21400, true"
 })
 class ReleasedClusterTest {
     @Parameter(0)
@@ -70,7 +71,7 @@ class ReleasedClusterTest {
 
     @Test
     void shouldLeaveTheFolderOfASkippedReleaseAloneWithoutTheOperatorsWord() throws IOException {
-        assumeFalse(release.equals("3c08a826"), "0.4.0 is the last release");
+        assumeFalse(List.of("3c08a826", "a77d042a").contains(release), "this release speaks its version");
         List<Site.Box> boxes = unpack();
         Site.Box first = boxes.getFirst();
         first.allStopped = false;
@@ -97,6 +98,7 @@ class ReleasedClusterTest {
 
     @Test
     void shouldPresumeAMoveOnlyUpToTheFinalizationAndOnlyIfMovesWentUnrecorded() throws IOException {
+        assumeFalse(release.equals("a77d042a"), "0.4.0 cannot open its folders");
         List<Site.Box> boxes = unpack();
         // They stand in for 0.4.0, which went on with a folder's own version until the upgrade was finalized.
         boxes.forEach(box -> box.speaks = new VersionRange(7, 9));

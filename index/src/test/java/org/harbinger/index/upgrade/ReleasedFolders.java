@@ -14,7 +14,7 @@ import org.harbinger.runtime.Disk;
 
 /** The samples of three real servers' folders of each release. */
 final class ReleasedFolders {
-    static final long AFTER_THE_SAMPLES_MILLIS = 1_799_565_000_000L;
+    static final long AFTER_THE_SAMPLES_MILLIS = 1_799_614_000_000L;
 
     private ReleasedFolders() {}
 
@@ -31,6 +31,7 @@ final class ReleasedFolders {
                     for (Path file : files.sorted().toList()) {
                         try (AppendFile copy = disk.append(file.getFileName().toString())) {
                             copy.write(Files.readAllBytes(file));
+                            site.await(copy.sync());
                         }
                     }
                 }
