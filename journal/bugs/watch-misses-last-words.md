@@ -1,17 +1,23 @@
-# A watch can miss a change just before a move or a split, and not say so
+# A watch missed changes beside a write, a stall or a split, and said that it was complete
 
-**Open.** The feed has these lines. Both cases were [found by reading](../checking-readings-and-watches.md#a-split), and have since been staged.
+**Found by** reading (moves and splits), and by independent checks of the feed and of a recorded run (the rest), on real processes.
 
-| Steps, within one half second | The watch | Cause |
+| Within one half second | Cause | Fix |
 |---|---|---|
-| A dock pushes a match, and is moved. | Shows only the move | A trail holds what was replaced, and a move replaces nothing. It drops the reading. A removal does the same. |
-| A dock says "out of service", sends a fault code, and goes to the new half of a split. | Shows only the doubt, if it lies wholly in that half | The parent has the trail, and is no longer asked. Neither change took a number, so no gap shows. |
+| A peak, and then a mark, a move, a removal, a new kind or an attribute that leaves `where` | Only pushes and answers left notes, and `Replay` went through the rows that were found. | Any edit notes its sensor first, if that has a note already. `Replay` also goes through the trails of sensors that left. What it cannot show, it calls skipped. |
+| A peak, and then a new attribute (one in a thousand) | The search found the old slot, whose reading is hidden. `Replay` left every row above that `seq` of 0 for the next search, but the bookmark moved on. | A found row with no number sets no upper bound. |
+| A new sensor's peak, beside a stall of 0.7 s (nearly half) | A trail counted as partial whenever its part hid any reading. It was then ignored for a sensor with no number yet, with no alarm. | Such a trail reaches back as far as any, so it is whole. Rows that an earlier search dealt with are told by their age. |
+| A closure and a doubt, and then a split | The parent had the notes, and was no longer asked. | The parent's leader refuses to drop the range until its last note there is a second old. A watch whose searches were further apart than that says `skipped`. |
 
-| Option | Why not |
+The common cause was that a row which did not fit was passed over. Now every row is accounted for: it changes no label, was dealt with, comes again, is replayed, or raises the alarm.
+
+| Other option | Why not |
 |---|---|
-| Note each sensor that moves or leaves in the trail | A bulk removal would push every other reading out of it, and alarm all of the shard's watches. A replayed row also takes its name and distance from the present row, which is gone. |
-| Say `skipped` if a sensor that had any new reading has moved | Sensors that move often would keep their watches in alarm, mostly for readings that changed no label. |
-| Say `skipped` if a label changes with no new number in a shard's first trail | Labels change by age too. It also misses a change that ends where it began. |
-| A replicated count of each sensor's changes | Exact, but it is a new stored field. |
+| Note every sensor that is edited | A bulk edit would push all readings out of the trail. |
+| Keep every split's parent sealed for a second, as a merge's donor is | A bulk load splits many times, and has no notes. |
+| Replay a change at the place that its sensor has left | A row takes its name and distance from the present one, and the trails of two shards have no common order. So a sensor whose label changes just before it moves raises an alarm. |
+| Name each note by its log entry, to know what was dealt with | An entry may be half applied when the trail is read, and each shard would need its own mark. An age needs neither, and errs only towards looking at a row again. |
 
-**Tests.** `BriefChangesTest` has an expected failure for each row of the first table.
+**Tests.** `ChangesBesideWritesTest` draws the sequel of each peak, and allows no alarm in calm rounds. `BriefChangesTest.soIsAPeakJustBeforeAMove` and `soIsOneThatADoubtFollows` were expected failures.
+
+**Cost.** A split of a range that has just had readings refuses its writes for up to a second more. Each note costs a count in a hash table. After any edit in a shard, its next trails also carry the sensors that have one note.

@@ -1,13 +1,12 @@
-# A watch says that it skipped a change, though it skipped none
+# A watch said that it skipped a change, though it skipped none
 
 **Found by** an independent check on real processes (P100). Outside faults, 4 watches of 265 got a status with `skipped: true`, and were complete again at once. No change was missing.
 
-**When.** The watch has no `seq` for a sensor, because it was moved or restored. Its next reading has a number above 1. At that search, its shard's trail of replaced readings is not whole.
-In the real run that was because the replica was hiding another reading that was being saved.
+**Cause.** The watch had no `seq` for a sensor, because it was moved or restored, and its next reading had a number above 1. The shard's trail counted as partial, because the replica was hiding another reading that was being saved. `Replay.follow` then ignored the trail, saw a jump from 0, and assumed a gap.
 
-**Cause.** A trail that is not whole may begin before the last search, so `Replay.follow` picks it up only from a number that it has sent. With no such number it ignores the trail, sees a jump from 0, and assumes a gap.
+**Fix.** Hiding a reading no longer makes a trail partial. A trail that is truly partial is consulted too: if it begins with the row that has no reading, nothing numbered is missing.
+That had been left because a trail looks the same after a second move. A shard now says so itself, when it has both forgotten notes and edited a sensor since the watch's last search.
 
-**Why it is left.** A trail that holds only the row with no reading would usually prove that nothing was skipped. But a trail that has lost its start looks the same after a closure, or after a second move.
-A needless warning costs an app little, and a missing one can cost it a flood alert. So we did not loosen the rule just before a release.
+**Tests.** `BriefChangesTest.theFirstReadingAfterAMoveRaisesNoAlarmIfItsTrailIsKept`, and the calm rounds of `ChangesBesideWritesTest`.
 
-**Test.** `BriefChangesTest.theFirstReadingAfterAMoveRaisesNoAlarmIfItsTrailIsKept` is expected to fail. It makes the trail partial by a flood of readings.
+**Cost.** A watch that falls behind a shard's notes is told `skipped` if that shard has had any edit meanwhile.

@@ -4,8 +4,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.harbinger.api.Answer;
@@ -29,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  * through the same stages as any search, so each part comes from a replica that has proved that it is current. Thread-safe.
  */
 public final class IncrementalSearch {
+    /** Two searches that lie within this time cannot have a shard's last notes and its giving them up between them. */
+    private static final long CLOSE_NANOS = ReplacedReadings.LEAST_SEALED_NANOS * 9 / 10;
+
     /** How far a search has followed the log of each of its shards. */
     public static final class Bookmark {
         private final Topology topology;
@@ -42,12 +47,17 @@ public final class IncrementalSearch {
         /** When the search began, or null unless it was {@linkplain Result#isSettled settled}. */
         private final @Nullable Long settledNanos;
 
+        /** When the last complete search began, or null if there has been none. */
+        private final @Nullable Long completeNanos;
+
         private Bookmark(
                 Topology topology,
                 List<ShardRange> ranges,
                 long @Nullable [] entries,
                 Map<Long, Followed> followed,
-                @Nullable Long settledNanos) {
+                @Nullable Long settledNanos,
+                @Nullable Long completeNanos) {
+            this.completeNanos = completeNanos;
             this.settledNanos = settledNanos;
             this.followed = followed;
             this.topology = topology;
@@ -57,7 +67,7 @@ public final class IncrementalSearch {
 
         /** The same, for a search that must fetch the whole scope. */
         public Bookmark forWholeScope() {
-            return new Bookmark(topology, List.of(), null, followed, settledNanos);
+            return new Bookmark(topology, List.of(), null, followed, settledNanos, completeNanos);
         }
     }
 
@@ -69,8 +79,15 @@ public final class IncrementalSearch {
      *     entered or left the scope.
      * @param isSettled whether every shard was current, hid no reading and named its entry. Later trails then begin at this search.
      * @param trails one for each shard that is current
+     * @param lacksTrail whether a shard has given sensors away, and its last notes of them may not have been fetched
      */
-    public record Result(Answer answer, boolean isWhole, boolean isSettled, Bookmark bookmark, List<Trail> trails) {}
+    public record Result(
+            Answer answer,
+            boolean isWhole,
+            boolean isSettled,
+            Bookmark bookmark,
+            List<Trail> trails,
+            boolean lacksTrail) {}
 
     /** The last entry of a shard's trail that has been fetched, and where its part ended. */
     private record Followed(long entry, long toCell) {
@@ -125,6 +142,7 @@ public final class IncrementalSearch {
         private Map<Long, Followed> followed = Map.of();
         private final long startNanos = coordinator.clock().monotonicNanos();
         private boolean followsClosely;
+        private @Nullable Long completeNanos;
         private List<ShardPart> lastParts = List.of();
 
         Attempt(Query query, int mostRows, Topology topology, QueryExecution execution) {
@@ -138,9 +156,9 @@ public final class IncrementalSearch {
             // A forced recovery begins a new epoch, in which logs may use their numbers again.
             Bookmark usable = since != null && since.topology.epoch() == topology.epoch() ? since : null;
             followed = usable == null ? Map.of() : usable.followed;
-            followsClosely = usable != null
-                    && usable.settledNanos != null
-                    && startNanos - usable.settledNanos < ReplacedReadings.LEAST_SEALED_NANOS * 9 / 10;
+            completeNanos = usable == null ? null : usable.completeNanos;
+            followsClosely =
+                    usable != null && usable.settledNanos != null && startNanos - usable.settledNanos < CLOSE_NANOS;
             long[] written = usable == null ? null : usable.entries;
             ranges = usable != null && written != null && usable.topology.version() == topology.version()
                     ? usable.ranges
@@ -198,6 +216,8 @@ public final class IncrementalSearch {
         }
 
         Result resultOf(Answer answer) {
+            long sinceCompleteNanos =
+                    completeNanos == null ? Long.MAX_VALUE : coordinator.clock().monotonicNanos() - completeNanos;
             Map<Long, Followed> further = new HashMap<>();
             List<Trail> trails = new ArrayList<>(lastParts.size());
             for (ShardPart part : lastParts) {
@@ -208,7 +228,7 @@ public final class IncrementalSearch {
                 if (part.entry() != RecentWrites.NO_ENTRY) {
                     further.merge(trail.getGroup(), new Followed(part.entry(), part.toCell()), Followed::with);
                 }
-                trails.add(trail.toBuilder()
+                trails.add(withOldRowsMarked(trail, sinceCompleteNanos)
                         .setFromCell(part.fromCell())
                         .setToCell(part.toCell())
                         .build());
@@ -220,8 +240,33 @@ public final class IncrementalSearch {
                     answer,
                     isWhole,
                     isSettled,
-                    new Bookmark(topology, ranges, entries, further, isSettled ? startNanos : null),
-                    trails);
+                    new Bookmark(
+                            topology,
+                            ranges,
+                            entries,
+                            further,
+                            isSettled ? startNanos : null,
+                            answer.complete() ? (Long) startNanos : completeNanos),
+                    trails,
+                    sinceCompleteNanos >= CLOSE_NANOS && hasLostSightOfShard(trails));
+        }
+
+        /** A replica that applied a row's entry late makes it seem newer, but none can make it seem older. */
+        private static Trail.Builder withOldRowsMarked(Trail trail, long sinceCompleteNanos) {
+            Trail.Builder marked = trail.toBuilder();
+            marked.getSensorsBuilderList()
+                    .forEach(sensor -> sensor.getRowsBuilderList()
+                            .forEach(row -> row.setIsOld(row.getReplacedForMs() * 1_000_000L > sinceCompleteNanos)));
+            return marked;
+        }
+
+        /** Whether a shard that was followed gave no trail, and is no longer asked or may have handed sensors to a new one. */
+        private boolean hasLostSightOfShard(List<Trail> trails) {
+            boolean anyIsNew = trails.stream().anyMatch(Trail::getIsFirst);
+            Set<Long> asked = ranges.stream().map(ShardRange::group).collect(Collectors.toSet());
+            Set<Long> answered = trails.stream().map(Trail::getGroup).collect(Collectors.toSet());
+            return followed.keySet().stream()
+                    .anyMatch(group -> !answered.contains(group) && (anyIsNew || !asked.contains(group)));
         }
 
         /** Null if a shard has split or merged, or names no entry because it is newly built or has a reading in doubt. */

@@ -3,9 +3,12 @@ package org.harbinger.index.search;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import org.harbinger.api.Attributes;
 import org.harbinger.api.Label;
 import org.harbinger.api.Query;
 import org.harbinger.api.Range;
@@ -53,23 +56,60 @@ final class Trails {
             return trail;
         }
         Shape shape = Shape.of(query.area());
-        Map<ByteString, SensorTrail.Builder> bySensor = new LinkedHashMap<>();
+        Map<ByteString, List<Replaced>> bySensor = new LinkedHashMap<>();
         for (Replaced replaced : since.replaced()) {
             if (shape.contains(replaced.lat(), replaced.lon())) {
-                ByteString id = UnsafeByteOperations.unsafeWrap(replaced.idUtf8());
-                add(bySensor.computeIfAbsent(id, _ -> SensorTrail.newBuilder().setId(id)), rowOf(replaced));
+                bySensor.computeIfAbsent(UnsafeByteOperations.unsafeWrap(replaced.idUtf8()), _ -> new ArrayList<>(1))
+                        .add(replaced);
             }
         }
-        // In a whole trail, the first row is what the watch has been sent already. Most sensors have no other.
-        // For a sensor that has been split off, that row shows that nothing is missing before its new shard's trail.
-        bySensor.values().stream()
-                .filter(sensor -> !since.isWhole() || sensor.getRowsCount() > 1 || cellOf(sensor) >= toCell)
-                .forEach(trail::addSensors);
+        // In a whole trail, the first row is what the watch has been sent already, unless an edit has brought the
+        // sensor in. Most sensors have no other. For one that has been split off, that row shows that nothing is
+        // missing before its new shard's trail.
+        bySensor.forEach((id, notes) -> {
+            if (!since.isWhole() || since.hasEdits() || notes.size() > 1 || cellOf(notes.getFirst()) >= toCell) {
+                SensorTrail.Builder sensor = trailOf(notes, since.nowNanos());
+                if (sensor.getRowsCount() > 0) {
+                    trail.addSensors(sensor.setId(id));
+                }
+            }
+        });
         return trail;
     }
 
-    private static long cellOf(SensorTrail.Builder sensor) {
-        return Cells.of(sensor.getRows(0).getLat(), sensor.getRows(0).getLon());
+    /** Each note goes by the attributes that the next edit replaced, or else by the present ones. */
+    private SensorTrail.Builder trailOf(List<Replaced> notes, long nowNanos) {
+        SensorTrail.Builder sensor = SensorTrail.newBuilder();
+        int from = 0;
+        for (int last = 0; last < notes.size(); last++) {
+            Attributes edited = notes.get(last).editedFrom();
+            if (edited == null && last < notes.size() - 1) {
+                continue;
+            }
+            if (edited == null
+                    || (edited.hasAll(query.where()) && query.whereIn().admit(edited))) {
+                Range range = rangeOf(notes.get(last), edited);
+                notes.subList(from, last + 1).forEach(note -> add(sensor, rowOf(note, range, nowNanos)));
+            }
+            if (edited != null) {
+                sensor.setRowsBeforeEdit(sensor.getRowsCount());
+            }
+            from = last + 1;
+        }
+        return sensor;
+    }
+
+    private @Nullable Range rangeOf(Replaced note, @Nullable Attributes edited) {
+        if (query.ownBounds().isEmpty()) {
+            return query.range();
+        }
+        return edited == null
+                ? ownRanges.apply(new String(note.idUtf8(), StandardCharsets.UTF_8))
+                : query.ownBounds().of(edited, query.range());
+    }
+
+    private static long cellOf(Replaced note) {
+        return Cells.of(note.lat(), note.lon());
     }
 
     /** Only the watch knows which label it gave the first row, so the second is always added. */
@@ -87,13 +127,10 @@ final class Trails {
         }
     }
 
-    private PastRow rowOf(Replaced replaced) {
+    private PastRow rowOf(Replaced replaced, @Nullable Range range, long nowNanos) {
         long ageMillis = nowMillis == Long.MIN_VALUE
                 ? EvidenceAge.UNKNOWN_MILLIS
                 : EvidenceAge.since(replaced.saidMillis(), nowMillis);
-        Range range = query.ownBounds().isEmpty()
-                ? query.range()
-                : ownRanges.apply(new String(replaced.idUtf8(), StandardCharsets.UTF_8));
         boolean inRange = replaced.saidMillis() != Long.MIN_VALUE && range != null && range.contains(replaced.value());
         boolean isSure = ageMillis <= limitMillis && query.later() == null && range != null;
         float probability = !isSure ? Float.NaN : inRange ? 1 : 0;
@@ -102,6 +139,7 @@ final class Trails {
                 .setProbability(probability)
                 .setAgeS(ageMillis == EvidenceAge.UNKNOWN_MILLIS ? Rows.NO_AGE : (int) (ageMillis / 1_000))
                 .setInRange(inRange)
+                .setReplacedForMs((int) Math.max(0, (nowNanos - replaced.appliedNanos()) / 1_000_000))
                 .setIsShown(replaced.isShown())
                 .setLat(replaced.lat())
                 .setLon(replaced.lon())

@@ -219,7 +219,7 @@ final class WatchGroup {
         refusedNanos = OptionalLong.empty();
         demoteVerified(found);
         if (!members.isEmpty()) {
-            replay(new Replay(known, found.rows(), result.trails()));
+            replay(new Replay(known, found.rows(), result.isWhole(), result.trails(), result.lacksTrail()));
         }
         sendChanges(found, result.isWhole(), result.isSettled());
         if (result.isWhole()) {

@@ -20,7 +20,6 @@ import org.harbinger.api.WatchEvent;
 import org.harbinger.core.geo.Cells;
 import org.harbinger.index.Merges;
 import org.harbinger.index.TestCluster;
-import org.harbinger.knownbugs.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -29,7 +28,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class BriefChangesTest {
     private static final Query HERE = TestCluster.everything().withArea(new Area.Circle(51.5, -0.12, 100));
     private static final double CLOSED = Double.NaN;
-    private static final String LAST_WORDS = "no later reading shows the gap: journal/bugs/watch-misses-last-words.md";
 
     private TestCluster cluster;
     private long takenMillis;
@@ -151,7 +149,6 @@ class BriefChangesTest {
     }
 
     @Test
-    @KnownBug(value = LAST_WORDS, failsWith = "to contain at least one of the following elements: ..no., .skipped..")
     void soIsOneThatADoubtFollows() {
         for (int seed = 1; seed <= 8; seed++) {
             start(new TestCluster(seed, 3));
@@ -176,9 +173,6 @@ class BriefChangesTest {
     }
 
     @Test
-    @KnownBug(
-            value = LAST_WORDS,
-            failsWith = "to contain at least one of the following elements: ..yes 20., .skipped..")
     void soIsAPeakJustBeforeAMove() {
         start(new TestCluster(1, 3));
         Heard watch = new Heard("s1", HERE);
@@ -308,9 +302,6 @@ class BriefChangesTest {
     }
 
     @Test
-    @KnownBug(
-            value = "no number shows where to pick up its trail: journal/bugs/watch-says-skipped-needlessly.md",
-            failsWith = "but found.*skipped")
     void theFirstReadingAfterAMoveRaisesNoAlarmIfItsTrailIsKept() {
         start(new TestCluster(5, 3));
         cluster.await(cluster.registry().put(dock("busy", 51.51)));

@@ -58,7 +58,7 @@ class ReplayTest {
                 .build();
         Rows found = row(Label.PREDICTED_MATCH);
         found.setReading(0, 5, 9, 1_000);
-        return new Replay(new KnownRows(row(Label.UNCHECKED)), found, List.of(former, present)).steps();
+        return new Replay(new KnownRows(row(Label.UNCHECKED)), found, true, List.of(former, present), false).steps();
     }
 
     private static Rows row(Label label) {
