@@ -8,6 +8,6 @@
 
 **Fix.** That list is deleted, and the check uses `DefaultedField`. Exports as JSON Lines, GeoJSON and GBFS had the same mistake: they left out the three fields at their defaults, so importing one did not reset them. They now state them.
 
-**Tests.** `MissingSensorsTest.aWriteThatLeavesOutAnyOneFieldIsRefused` takes its fields from the draft's own components. `ExportedDefaultsTest` has the exports.
+**Tests.** `MissingSensorsTest.aWriteThatLeavesOutAnyOneFieldIsRefused` takes its fields from the draft's own components. `RoundTripTest.anExportResetsTheFieldsThatHaveTheirDefaults` has the exports.
 
 **Cost.** A client of 0.4.0 gets a 409 for a sensor that is missing, or unknown during a restore, until the restore has ended or is abandoned.

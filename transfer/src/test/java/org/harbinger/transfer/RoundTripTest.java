@@ -45,6 +45,20 @@ class RoundTripTest {
         }
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void anExportResetsTheFieldsThatHaveTheirDefaults(Export.Format format, @TempDir Path folder) throws IOException {
+        Sensor plain = Sensor.of("a", "bike-dock", "g", 1, 2);
+        Desk desk = new Desk(folder);
+        desk.register(plain);
+        String export = desk.export(format);
+        desk.register(plain.withHeartbeatSeconds(600).withReach(Reach.ON_WAKE).withReadsPerDay(2));
+
+        desk.load(export);
+
+        assertThat(desk.sensor("a")).isEqualTo(plain);
+    }
+
     /** The text is what 0.1.0 writes for these sensors. */
     @Test
     void theFirstReleasesExportOfIdsLikeCommentsLoadsWholeAndIsWrittenAlike(@TempDir Path folder) throws IOException {

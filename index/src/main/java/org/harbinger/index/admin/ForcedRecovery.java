@@ -374,7 +374,7 @@ final class ForcedRecovery {
         return close(found.stuck())
                 .thenCompose(_ -> recoverGroups(found))
                 .thenCompose(_ -> found.stuck().equals(found.last().leaderless())
-                        ? refitting.findForgottenShards(epoch)
+                        ? refitting.findForgottenShards(epoch, found.last())
                         : CompletableFuture.completedFuture(true))
                 .thenCompose(again -> again ? examineAgain() : CompletableFuture.completedFuture(State.FINALIZING));
     }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -32,6 +33,7 @@ import org.harbinger.index.metadata.wire.Recovery;
 import org.harbinger.index.metadata.wire.Repairs;
 import org.harbinger.index.metadata.wire.ShardEntry;
 import org.harbinger.index.placement.GroupTasks;
+import org.harbinger.index.placement.MissedMerges;
 import org.harbinger.index.placement.PlacementDraft;
 import org.harbinger.index.placement.Split;
 import org.harbinger.index.shard.wire.Applied;
@@ -90,8 +92,8 @@ record RecoveryFinalizer(
                                 .setSeqFloor(forced ? held.cluster().getSeqFloor() : 0)));
     }
 
-    /** Enters in the metadata the shards whose split forced metadata has forgotten, and says whether there were any. */
-    CompletableFuture<Boolean> findForgottenShards(long epoch) {
+    /** Enters in the metadata the shards whose split forced metadata has forgotten, or whose merge a survivor has missed, and says whether there were any. */
+    CompletableFuture<Boolean> findForgottenShards(long epoch, Diagnosis found) {
         return placed(epoch).thenCompose(this::look).thenCompose(all -> {
             List<Seen> parents = all.stream()
                     .filter(one ->
@@ -99,9 +101,22 @@ record RecoveryFinalizer(
                     .toList();
             return metadata.edit(deadline(), seen -> {
                         PlacementDraft layout = new PlacementDraft(seen, Map.of(), _ -> true);
-                        parents.forEach(one -> layout.enterSuccessor(one.group.getId(), one.info));
+                        ClusterEntry.Builder cluster = Recoveries.heldBy(epoch, seen);
+                        for (Seen one : parents) {
+                            String kind = one.range().getKind();
+                            Optional<GroupEntry> donor =
+                                    MissedMerges.donorAt(kind, one.info.getToCell(), seen, found::holders);
+                            layout.enterSuccessor(one.group.getId(), one.info, donor);
+                            // Its ledgers are out of date, even if it elects a leader by itself.
+                            donor.ifPresent(back -> Recoveries.note(
+                                    cluster,
+                                    Forced.newBuilder()
+                                            .setGroup(back.getId())
+                                            .setHolds(kind)
+                                            .build()));
+                        }
                         List<Entry> entries = new ArrayList<>(layout.changes());
-                        entries.add(Entries.of(Recoveries.heldBy(epoch, seen)));
+                        entries.add(Entries.of(cluster));
                         return entries;
                     })
                     .thenApply(_ -> !parents.isEmpty());
@@ -230,7 +245,7 @@ record RecoveryFinalizer(
                         && (isReplacement || (shard.info.getSensors() == 0 && !wasNotForced)));
     }
 
-    /** A survivor that missed a merge lacks all that the donor held, however old, just as an emptied shard does. */
+    /** A survivor that missed a merge lacks all that the donor held, just as an emptied shard does, unless the donor has been brought back. */
     private static boolean hasLostADonor(Topology seen, Seen shard) {
         return isForced(seen, shard.group) && shard.info.getAbsorbedVersion() < seen.lastMergeInto(shard.group.getId());
     }
@@ -320,7 +335,8 @@ record RecoveryFinalizer(
         }
         repairs.setRecovery(recovery.getGroupsCount() > 0 ? recovery : repairs.getEarlier())
                 .clearEarlier();
-        return List.of(Entries.of(cluster.setRecovering(false)));
+        return Stream.concat(Stream.of(Entries.of(cluster.setRecovering(false))), MissedMerges.settled(seen).stream())
+                .toList();
     }
 
     private static Command.Builder step(Topology held, Recover.Builder step) {

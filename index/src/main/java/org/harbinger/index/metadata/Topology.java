@@ -362,11 +362,19 @@ public final class Topology {
         return entries.getOrDefault("tickets", Entry.getDefaultInstance()).getTickets();
     }
 
-    /** The version of the last merge into a shard that has ended, or 0. Its donor's deleted entry still names it. */
-    public long lastMergeInto(long shard) {
+    /** The deleted groups that were merged into another, as they last were. */
+    public List<GroupEntry> mergedDonors() {
         return entries.values().stream()
-                .filter(Entry::getDeleted)
-                .map(entry -> entry.getGroup().getShard().getMerge())
+                .filter(entry ->
+                        entry.getDeleted() && entry.getGroup().getShard().hasMerge())
+                .map(Entry::getGroup)
+                .toList();
+    }
+
+    /** The version of the last merge into a shard that has ended, or 0. */
+    public long lastMergeInto(long shard) {
+        return mergedDonors().stream()
+                .map(donor -> donor.getShard().getMerge())
                 .filter(merge -> merge.getInto() == shard)
                 .mapToLong(MergeEntry::getVersion)
                 .max()

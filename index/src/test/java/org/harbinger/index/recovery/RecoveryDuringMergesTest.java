@@ -5,11 +5,13 @@ import static org.harbinger.index.TestCluster.KIND;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Sensor;
+import org.harbinger.core.geo.Cells;
 import org.harbinger.index.Minorities;
 import org.harbinger.index.ShardReplicas;
 import org.harbinger.index.TestCluster;
@@ -17,7 +19,6 @@ import org.harbinger.index.metadata.ShardRange;
 import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.shard.ShardMachine;
 import org.harbinger.index.shard.wire.ShardInfo;
-import org.harbinger.knownbugs.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -55,22 +56,14 @@ class RecoveryDuringMergesTest {
         List<String> report = recover(stop, loss);
 
         Answer answer = cluster.search(survivor, TestCluster.everything());
-        if (loss == stop || stop.compareTo(Step.COMPLETE) >= 0 || answer.complete()) {
-            cluster.assertHolds(sensors);
-        } else if (stop == Step.FILLED) {
-            assertThat(TestCluster.ids(answer)).hasSize(SENSORS);
-        } else {
-            assertThat(TestCluster.ids(answer)).hasSize(SENSORS / 2);
-            assertThat(report).anyMatch(line -> line.contains("missing"));
-        }
+        cluster.assertHolds(sensors);
+        assertThat(answer.complete()).isTrue();
+        assertThat(report).noneMatch(line -> line.contains("missing"));
         assertThat(cluster.status().sensors()).isEqualTo(answer.rows().size());
         assertThat(cluster.await(cluster.registry().putAll(sensors)).refused()).isEmpty();
     }
 
     @Test
-    @KnownBug(
-            value = "its copy of the donor is deleted: journal/bugs/recovery-misses-a-merge.md",
-            failsWith = "Expected size: 40 but was: 20")
     void shouldKeepTheDonorsSensorsIfTheSurvivorMissedTheWholeMerge() {
         recover(Step.NAMED, Step.ENDED);
 
@@ -78,8 +71,57 @@ class RecoveryDuringMergesTest {
                 .hasSize(SENSORS);
     }
 
-    /** Gives the recovery's report. */
+    /** The donor's copy lacks the read that followed the merge. */
+    @Test
+    void shouldTrustNoLedgerOfADonorThatItBringsBack() {
+        Sensor read = sensors.stream()
+                .max(Comparator.comparingLong(one -> Cells.of(one.lat(), one.lon())))
+                .orElseThrow();
+
+        recover(Step.NAMED, Step.ENDED, () -> cluster.demand(read));
+        int before = cluster.transmissions.get(read.id()).size();
+        cluster.demand(read);
+
+        assertThat(cluster.transmissions.get(read.id())).hasSize(before);
+        cluster.runSeconds(1_000);
+        cluster.demand(read);
+        assertThat(cluster.transmissions.get(read.id()))
+                .map(TestCluster.Transmission::seq)
+                .hasSizeGreaterThan(before)
+                .isSorted()
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void shouldDeleteTheDonorOnceTheServerHasCaughtUp() {
+        missMerge(Step.NAMED, Step.ENDED);
+
+        cluster.start(survivor);
+        cluster.runSeconds(120);
+
+        assertThat(ShardReplicas.of(cluster, survivor).local(donor.group())).isNull();
+    }
+
     private List<String> recover(Step stop, Step loss) {
+        return recover(stop, loss, () -> {});
+    }
+
+    /** Gives the recovery's report. */
+    private List<String> recover(Step stop, Step loss, Runnable beforeTheLoss) {
+        List<String> lost = missMerge(stop, loss);
+        beforeTheLoss.run();
+        lost.forEach(server -> cluster.machine(server).crash());
+        cluster.start(survivor);
+        cluster.runSeconds(12);
+        List<String> report = cluster.await(Minorities.recoverEitherWay(cluster.node(survivor), lost));
+        cluster.runSeconds(30);
+
+        assertThat(halts).isEmpty();
+        return report;
+    }
+
+    /** Stops the survivor at one step, and goes on to another. Gives the lower shard's other servers. */
+    private List<String> missMerge(Step stop, Step loss) {
         cluster.sim.onHalt(halt -> halts.add(halt.getMessage() + " " + halt.getCause()));
         cluster.settle();
         cluster.await(cluster.admin().splitBusiest(1));
@@ -101,14 +143,7 @@ class RecoveryDuringMergesTest {
         if (loss != stop) {
             runUntil(loss, lost.getFirst());
         }
-        lost.forEach(server -> cluster.machine(server).crash());
-        cluster.start(survivor);
-        cluster.runSeconds(12);
-        List<String> report = cluster.await(Minorities.recoverEitherWay(cluster.node(survivor), lost));
-        cluster.runSeconds(30);
-
-        assertThat(halts).isEmpty();
-        return report;
+        return lost;
     }
 
     private void runUntil(Step step, String server) {
