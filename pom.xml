@@ -150,8 +150,13 @@
       </dependency>
       <dependency>
         <groupId>org.eclipse.leshan</groupId>
-        <artifactId>leshan-server-cf</artifactId>
+        <artifactId>leshan-core</artifactId>
         <version>2.0.0-M15</version>
+      </dependency>
+      <dependency>
+        <groupId>com.upokecenter</groupId>
+        <artifactId>cbor</artifactId>
+        <version>4.5.3</version>
       </dependency>
       <dependency>
         <groupId>org.eclipse.leshan</groupId>

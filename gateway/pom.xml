@@ -25,8 +25,16 @@
       <artifactId>californium-core</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.eclipse.californium</groupId>
+      <artifactId>scandium</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.upokecenter</groupId>
+      <artifactId>cbor</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.eclipse.leshan</groupId>
-      <artifactId>leshan-server-cf</artifactId>
+      <artifactId>leshan-core</artifactId>
     </dependency>
     <dependency>
       <groupId>org.eclipse.leshan</groupId>

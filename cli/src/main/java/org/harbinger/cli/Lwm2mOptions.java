@@ -9,6 +9,7 @@ import org.harbinger.api.Refusal;
 import org.harbinger.gateway.Device;
 import org.harbinger.gateway.lwm2m.Lwm2mLink;
 import org.harbinger.runtime.HostPort;
+import org.harbinger.runtime.RealHost;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -34,7 +35,7 @@ final class Lwm2mOptions {
             names = "--lwm2m-awake-s",
             paramLabel = "N",
             defaultValue = "10",
-            description = "How long a device in queue mode listens after it was last heard.")
+            description = "How long a device in queue mode listens after it has registered or updated its registration.")
     int awakeSeconds;
 
     Lwm2mLink open(Map<String, Device> devices) throws IOException {
@@ -48,6 +49,6 @@ final class Lwm2mOptions {
                         models,
                         Duration.ofSeconds(awakeSeconds),
                         Lwm2mLink.Settings.USUAL_GATHERING),
-                devices);
+                devices, RealHost.CLOCK);
     }
 }

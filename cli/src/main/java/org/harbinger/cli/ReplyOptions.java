@@ -1,6 +1,7 @@
 package org.harbinger.cli;
 
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.harbinger.gateway.Device;
@@ -57,10 +58,12 @@ final class ReplyOptions {
     boolean measuresOnRequest;
 
     Map<String, Device> read(Source list) throws IOException {
+        // Most rows of a long list declare the same, and must share it to fit a gateway's heap.
+        Map<DeviceList.Declared, ReplyFormat> formats = new HashMap<>();
         return DeviceList.read(
                 list,
                 declared(),
-                (at, row) -> new Device(at.url(), formatOf(row), Header.parseLines(at.headers()), at.device()));
+                (at, row) -> new Device(at.url(), formats.computeIfAbsent(row, ReplyOptions::formatOf), Header.parseLines(at.headers()), at.device()));
     }
 
     /** The sensors of each device that sends by itself. */

@@ -10,7 +10,6 @@ import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -18,8 +17,6 @@ import java.util.concurrent.TimeUnit;
 import org.eclipse.californium.core.coap.CoAP;
 import org.eclipse.californium.core.coap.MediaTypeRegistry;
 import org.eclipse.californium.core.coap.Message;
-import org.eclipse.californium.core.coap.Option;
-import org.eclipse.californium.core.coap.OptionNumberRegistry;
 import org.eclipse.californium.core.coap.OptionSet;
 import org.eclipse.californium.core.coap.Request;
 import org.eclipse.californium.core.coap.Response;
@@ -102,7 +99,7 @@ final class CoapLink implements DeviceLink, AutoCloseable {
                 && open != null
                 && (response.getType() != CoAP.Type.ACK || response.getMID() == open.messageId)
                 && exchanges.remove(key, open)) {
-            socket.answer(response, from, unknownCriticalOption(response).isEmpty());
+            socket.answer(response, from, CoapReplies.unknownCriticalOption(response).isEmpty());
             open.response.complete(Optional.of(response));
         } else {
             socket.answer(message, from, false);
@@ -111,16 +108,9 @@ final class CoapLink implements DeviceLink, AutoCloseable {
 
     private static Answer answerIn(Response response) {
         OptionSet options = response.getOptions();
-        OptionalInt critical = unknownCriticalOption(response);
-        if (critical.isPresent()) {
-            return Answer.flawed("the reply has the unknown critical CoAP option " + critical.getAsInt());
-        }
-        if (response.getCode() != CoAP.ResponseCode.CONTENT) {
-            return Answer.flawed("the reply has the CoAP code " + response.getCode());
-        }
-        if (options.hasBlock2()
-                && (options.getBlock2().isM() || options.getBlock2().getNum() > 0)) {
-            return Answer.flawed("the reply is one CoAP block of several");
+        Optional<String> flaw = CoapReplies.flawIn(response);
+        if (flaw.isPresent()) {
+            return Answer.flawed(flaw.get());
         }
         if (response.getPayloadSize() > MAX_PAYLOAD_BYTES) {
             return Answer.flawed("the reply has over " + MAX_PAYLOAD_BYTES + " bytes");
@@ -130,14 +120,6 @@ final class CoapLink implements DeviceLink, AutoCloseable {
             return Answer.flawed("the reply's CoAP content format is neither text nor JSON");
         }
         return new Answer(response.getPayload(), OptionalLong.empty());
-    }
-
-    /** Such an option may change what the rest of a response means, as OSCORE's does (RFC 7252, 5.4.1). */
-    private static OptionalInt unknownCriticalOption(Response response) {
-        return response.getOptions().asSortedList().stream()
-                .mapToInt(Option::getNumber)
-                .filter(number -> OptionNumberRegistry.isCritical(number) && number != OptionNumberRegistry.BLOCK2)
-                .findFirst();
     }
 
     @Override

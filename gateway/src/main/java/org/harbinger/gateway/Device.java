@@ -17,6 +17,7 @@ public record Device(URI url, ReplyFormat format, List<Header> headers, String s
             throw new IllegalArgumentException(
                     "value_path needs a time_path, or measures_on_request if the device takes a new reading for each request");
         }
+        headers = List.copyOf(headers);
         if (!headers.isEmpty() && !url.getScheme().startsWith("http")) {
             throw new IllegalArgumentException("http_header cannot be sent over CoAP");
         }

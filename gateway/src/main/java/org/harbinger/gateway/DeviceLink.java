@@ -7,13 +7,18 @@ import java.util.OptionalLong;
 
 /** One way of asking a device. */
 public interface DeviceLink {
+    /** What one reply says to each of the sensors that share it. */
+    interface Answers {
+        Answer of(Device row);
+    }
+
     /**
      * What a device answered.
      *
-     * @param cachedMillis its age, if it may have come from a cache
+     * @param cachedMillis its age, if that is not in the body, as when it may have come from a cache
      * @param flaw why the body cannot be used, in words for the operator; empty if it can
      */
-    record Answer(byte[] body, OptionalLong cachedMillis, String flaw) {
+    record Answer(byte[] body, OptionalLong cachedMillis, String flaw) implements Answers {
         public Answer(byte[] body, OptionalLong cachedMillis) {
             this(body, cachedMillis, "");
         }
@@ -21,8 +26,13 @@ public interface DeviceLink {
         public static Answer flawed(String flaw) {
             return new Answer(new byte[0], OptionalLong.empty(), flaw);
         }
+
+        @Override
+        public Answer of(Device row) {
+            return this;
+        }
     }
 
     /** Sends one request, never twice, and blocks. Once this returns or throws, the request can no longer leave. */
-    Optional<Answer> ask(Device device, Duration patience) throws IOException;
+    Optional<? extends Answers> ask(Device device, Duration patience) throws IOException;
 }

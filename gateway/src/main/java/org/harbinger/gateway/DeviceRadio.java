@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.harbinger.api.PushedReading;
 import org.harbinger.gateway.DeviceLink.Answer;
+import org.harbinger.gateway.DeviceLink.Answers;
 import org.harbinger.gateway.RegisteredLink.Unreached;
 import org.harbinger.protocol.Radio;
 import org.harbinger.protocol.wire.Result;
@@ -127,10 +128,10 @@ public final class DeviceRadio implements Radio, AutoCloseable {
     public void transmit(String sensor, long seq, Consumer<Reply> done) {
         Devices listed = devices;
         start(sensor, listed, done, (device, sentMillis) -> {
-            Optional<Answer> answer = linkTo(device).ask(device, patience);
-            answer.ifPresent(
-                    given -> listed.forEachSibling(sensor, (sibling, its) -> share(sibling, its, given, sentMillis)));
-            return replyIn(device, answer, sentMillis);
+            Optional<? extends Answers> answers = linkTo(device).ask(device, patience);
+            answers.ifPresent(
+                    given -> listed.forEachSibling(sensor, (sibling, its) -> share(sibling, its, given.of(its), sentMillis)));
+            return replyIn(device, answers.map(given -> given.of(device)), sentMillis);
         });
     }
 

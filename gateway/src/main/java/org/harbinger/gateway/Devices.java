@@ -27,21 +27,20 @@ final class Devices {
     /** What a request for a URL comes to, however that is spelt. */
     private record Resource(boolean coap, String host, int port, String path, List<String> query) {}
 
-    /** {@code sharers} are all the sensors at its URL, itself included. */
-    private record Listed(Device device, List<String> sharers) {}
+    /** The list itself, since a copy of a long one would take much of a gateway's heap. */
+    private final Map<String, Device> listed;
 
-    private final Map<String, Listed> bySensor = new HashMap<>();
+    private final Map<Resource, List<String>> byResource = new HashMap<>();
 
     private final Set<String> leftOut = new HashSet<>();
 
-    /** Leaves each URL to the first of its ids in sorted order, so that the order of the rows does not matter. */
+    /** Leaves each URL to the first of its ids in sorted order, so that the order of the rows does not matter. The map must not change. */
     Devices(Map<String, Device> listed) {
-        Map<Resource, List<String>> byResource = new HashMap<>();
+        this.listed = listed;
         new TreeMap<>(listed).forEach((id, device) -> {
             List<String> sharers = byResource.computeIfAbsent(resourceOf(device.url()), _ -> new ArrayList<>(1));
             if (sharers.isEmpty() || device.sharesBatteryWith(Objects.requireNonNull(listed.get(sharers.getFirst())))) {
                 sharers.add(id);
-                bySensor.put(id, new Listed(device, sharers));
             } else {
                 leftOut.add(id);
                 LOG.warn(
@@ -55,7 +54,8 @@ final class Devices {
 
     /** Names the first of the devices that can verify no match. */
     Optional<String> undeclaredWarning() {
-        List<String> ids = bySensor.keySet().stream()
+        List<String> ids = listed.keySet().stream()
+.filter(id -> !leftOut.contains(id))
                 .filter(id -> !Objects.requireNonNull(of(id)).format().measuresOnRequest())
                 .sorted()
                 .toList();
@@ -70,8 +70,7 @@ final class Devices {
 
     @Nullable
     Device of(String sensor) {
-        Listed listed = bySensor.get(sensor);
-        return listed == null ? null : listed.device;
+        return leftOut.contains(sensor) ? null : listed.get(sensor);
     }
 
     /** Whether it is listed, but with the URL of another. */
@@ -81,7 +80,8 @@ final class Devices {
 
     /** Visits the other sensors whose values are in this one's replies. */
     void forEachSibling(String sensor, BiConsumer<String, Device> visitor) {
-        for (String other : Objects.requireNonNull(bySensor.get(sensor)).sharers) {
+        Resource shared = resourceOf(Objects.requireNonNull(of(sensor)).url());
+ for (String other : byResource.getOrDefault(shared, List.of())) {
             if (!other.equals(sensor)) {
                 visitor.accept(other, Objects.requireNonNull(of(other)));
             }

@@ -15,10 +15,10 @@ import tools.jackson.databind.JsonNode;
 /** Reads numbers, flags, ids and times in the spellings that devices and feeds use for them. */
 public final class JsonValues {
     /** The start of 2000. A smaller number is an uptime, or comes from a clock that was never set. */
-    private static final double LEAST_UNIX_SECONDS = 946_684_800;
+    static final double LEAST_UNIX_SECONDS = 946_684_800;
 
     /** A larger Unix time is in a finer unit: this is 1973 in milliseconds, and 5138 in seconds. */
-    private static final double MOST_UNIX_SECONDS = 1e11;
+    static final double MOST_UNIX_SECONDS = 1e11;
 
     /** The offset may be Z, +01, +0100 or +01:00. */
     private static final DateTimeFormatter ISO_8601 = new DateTimeFormatterBuilder()

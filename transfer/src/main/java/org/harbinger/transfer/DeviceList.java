@@ -50,12 +50,15 @@ public final class DeviceList {
      */
     public static <T> Map<String, T> read(Source source, Declared defaults, BiFunction<Endpoint, Declared, T> device)
             throws IOException {
+        // The rows of one device share its endpoint, or a long list would not fit a gateway's heap.
+        Map<List<String>, Endpoint> endpoints = new HashMap<>();
         return rowsById(
                 source,
                 List.of(Column.ID, Column.URL),
                 row -> device.apply(
-                        new Endpoint(
-                                address(row.text(Column.URL)), row.text(Column.HTTP_HEADER), row.text(Column.DEVICE)),
+                        endpoints.computeIfAbsent(
+                                List.of(row.text(Column.URL), row.text(Column.HTTP_HEADER), row.text(Column.DEVICE)),
+                                cells -> new Endpoint(address(cells.get(0)), cells.get(1), cells.get(2))),
                         declared(row, defaults)));
     }
 

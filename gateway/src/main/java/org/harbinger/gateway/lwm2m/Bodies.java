@@ -1,88 +1,103 @@
 package org.harbinger.gateway.lwm2m;
 
-import java.util.Date;
-import java.util.HashMap;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
+import java.util.OptionalDouble;
 import java.util.OptionalLong;
-import org.eclipse.leshan.core.node.LwM2mMultipleResource;
-import org.eclipse.leshan.core.node.LwM2mNode;
-import org.eclipse.leshan.core.node.LwM2mObject;
-import org.eclipse.leshan.core.node.LwM2mObjectInstance;
+import java.util.stream.DoubleStream;
 import org.eclipse.leshan.core.node.LwM2mPath;
-import org.eclipse.leshan.core.node.LwM2mResourceInstance;
-import org.eclipse.leshan.core.node.LwM2mSingleResource;
-import org.eclipse.leshan.core.node.TimestampedLwM2mNode;
-import org.eclipse.leshan.core.response.ReadResponse;
+import org.harbinger.gateway.Device;
 import org.harbinger.gateway.DeviceLink.Answer;
+import org.harbinger.gateway.DeviceLink.Answers;
+import org.harbinger.gateway.JsonValues;
+import org.harbinger.gateway.Unusable;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonPointer;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * Writes what a device answered as JSON, in which each resource's path is its JSON Pointer. The rules for every other device's reply
- * then apply to it.
+ * Writes what a device answered for one sensor as JSON, in which each resource's path is its JSON Pointer. The rules for every other
+ * device's reply then apply to it. Each sensor has the time of its own resources, and the oldest of those counts.
  */
-final class Bodies {
-    private Bodies() {}
+record Bodies(Question question, List<Sample> samples) implements Answers {
+    /** Ten years. Whatever is older is as useless, and must not overflow a sum. */
+    private static final double MOST_AGE_MILLIS = 3.2e11;
 
-    static Answer of(Map<LwM2mPath, @Nullable LwM2mNode> nodes, List<LwM2mPath> wanted) {
-        return write(JsonMapper.shared().createObjectNode(), nodes, wanted);
+    @Override
+    public Answer of(Device row) {
+        try {
+            return write(row);
+        } catch (Unusable why) {
+            return Answer.flawed("the reply " + why.getMessage());
+        }
     }
 
-    /** SenML may give the time of a stored value. */
-    static Answer of(LwM2mPath path, ReadResponse response, List<LwM2mPath> wanted) {
+    boolean hasAnyOf(List<LwM2mPath> resources) {
+        return samples.stream().anyMatch(sample -> resources.stream().anyMatch(sample.path()::startWith));
+    }
+
+    private Answer write(Device row) throws Unusable {
         ObjectNode root = JsonMapper.shared().createObjectNode();
-        TimestampedLwM2mNode node = response.getTimestampedLwM2mNode();
-        if (node != null && node.isTimestamped()) {
-            root.put("time", node.getTimestamp().toString());
-        }
-        return write(root, Map.of(path, response.getContent()), wanted);
-    }
-
-    private static Answer write(ObjectNode root, Map<LwM2mPath, @Nullable LwM2mNode> nodes, List<LwM2mPath> wanted) {
-        Map<LwM2mPath, Object> values = new HashMap<>();
-        nodes.forEach((path, node) -> collect(path, node, values));
-        for (LwM2mPath path : wanted) {
-            Object value = values.get(path);
-            if (value instanceof byte[]) {
-                return Answer.flawed("the reply does not say of what type " + path
-                        + " is; give the gateway that object's model with --lwm2m-models");
-            }
-            if (value != null) {
-                JsonPointer pointer = JsonPointer.compile(path.toString());
-                ObjectNode holder = root;
-                for (; !pointer.tail().matches(); pointer = pointer.tail()) {
-                    holder = holder.withObjectProperty(pointer.getMatchingProperty());
-                }
-                put(holder, pointer.getMatchingProperty(), value);
+        DoubleStream.Builder stated = DoubleStream.builder();
+        for (LwM2mPath path : ListedDevice.resourcesOf(row.format())) {
+            Sample sample = newestAt(path);
+            if (sample != null) {
+                put(root, JsonPointer.compile(path.toString()), sample.value().decode());
+                stated.add(sample.seconds());
             }
         }
-        return new Answer(JsonMapper.shared().writeValueAsBytes(root), OptionalLong.empty());
+        double[] times = stated.build().toArray();
+        OptionalDouble date = DoubleStream.of(times).filter(time -> time > 0).min();
+        if (date.isPresent()) {
+            JsonPointer declared = row.format().timePath();
+            double dateMillis = 1_000 * date.getAsDouble();
+            if (declared == null || JsonValues.unixMillis(root.at(declared)).orElse(0) > dateMillis) {
+                put(root, declared == null ? JsonPointer.compile("/time") : declared, root.numberNode(dateMillis));
+            }
+        }
+        // An age stays one, since it counts from when the device sent it, however long the reply then took.
+        OptionalLong ageMillis = DoubleStream.of(times)
+                .filter(time -> time < 0)
+                .mapToLong(time -> (long) Math.min(Math.ceil(-1_000 * time), MOST_AGE_MILLIS))
+                .max();
+        return new Answer(JsonMapper.shared().writeValueAsBytes(root), ageMillis);
     }
 
-    @SuppressWarnings("JavaUtilDate") // Leshan's type for a time.
-    private static void put(ObjectNode holder, String name, Object value) {
-        switch (value) {
-            case Boolean flag -> holder.put(name, flag);
-            case Number number -> holder.put(name, number.doubleValue());
-            case Date time -> holder.put(name, time.toInstant().toString());
-            default -> holder.put(name, value.toString());
+    /** Null if the device was asked for it and left it out, which a resource for errors may mean to do. */
+    private @Nullable Sample newestAt(LwM2mPath path) throws Unusable {
+        if (!question.covers(path)) {
+            throw new Unusable("is to a request for other resources");
         }
+        List<Sample> found = samples.stream()
+                .filter(sample -> sample.path().startWith(path) || path.startWith(sample.path()))
+                .sorted(Comparator.comparingDouble(Sample::seconds).reversed())
+                .toList();
+        if (found.isEmpty()) {
+            return null;
+        }
+        if (!found.stream().allMatch(sample -> sample.path().equals(path))) {
+            throw new Unusable(
+                    path.isResource()
+                            ? "has instances of " + path + "; name one, as in " + path + "/0"
+                            : "has no instances of " + path.toResourcePath() + "; name the resource itself");
+        }
+        Sample newest = found.getFirst();
+        if (found.size() > 1
+                && (found.get(1).seconds() == newest.seconds()
+                        || (newest.seconds() > 0 && found.getLast().seconds() <= 0))) {
+            throw new Unusable("has several values for " + path + ", and does not show which is the latest");
+        }
+        return newest;
     }
 
-    private static void collect(LwM2mPath path, @Nullable LwM2mNode node, Map<LwM2mPath, Object> values) {
-        switch (node) {
-            case LwM2mObject object ->
-                object.getInstances().forEach((id, part) -> collect(path.append(id), part, values));
-            case LwM2mObjectInstance instance ->
-                instance.getResources().forEach((id, part) -> collect(path.append(id), part, values));
-            case LwM2mMultipleResource several ->
-                several.getInstances().forEach((id, part) -> collect(path.append(id), part, values));
-            case LwM2mSingleResource single -> values.put(path, single.getValue());
-            case LwM2mResourceInstance one -> values.put(path, one.getValue());
-            case null, default -> {}
+    private static void put(ObjectNode root, JsonPointer path, JsonNode value) {
+        ObjectNode holder = root;
+        JsonPointer rest = path;
+        for (; !rest.tail().matches(); rest = rest.tail()) {
+            holder = holder.withObjectProperty(rest.getMatchingProperty());
         }
+        holder.set(rest.getMatchingProperty(), value);
     }
 }

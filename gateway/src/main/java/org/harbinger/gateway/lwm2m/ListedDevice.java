@@ -14,8 +14,8 @@ import org.harbinger.gateway.Lwm2mUrl;
 import org.harbinger.gateway.ReplyFormat;
 import tools.jackson.core.JsonPointer;
 
-/** One LwM2M device, with the sensors that the list gives it and all the resources that they need. */
-record ListedDevice(Lwm2mUrl url, List<String> sensors, List<LwM2mPath> resources) {
+/** One LwM2M device, with the sensors that the list gives it, and the format of each. */
+record ListedDevice(Lwm2mUrl url, List<String> sensors, List<ReplyFormat> formats) {
     /** They fit the heap that the manual gives a gateway. */
     static final int MOST_DEVICES = 20_000;
 
@@ -56,16 +56,19 @@ record ListedDevice(Lwm2mUrl url, List<String> sensors, List<LwM2mPath> resource
                     sensor,
                     "needs a value_path, and each of its paths must name an LwM2M resource, as /3303/0/5700 does");
             device.sensors.add(sensor);
-            resourcesOf(row).stream()
-                    .filter(path -> !device.resources.contains(path))
-                    .forEach(device.resources::add);
+            device.formats.add(row.format());
         });
         return devices;
     }
 
+    /** The resources of all its sensors. */
+    List<LwM2mPath> resources() {
+        return formats.stream().flatMap(format -> resourcesOf(format).stream()).distinct().toList();
+    }
+
     /** The resources of one sensor, its value's first. */
-    static List<LwM2mPath> resourcesOf(Device row) {
-        return pointersOf(row.format()).distinct().map(LwM2mPath::new).toList();
+    static List<LwM2mPath> resourcesOf(ReplyFormat format) {
+        return pointersOf(format).distinct().map(LwM2mPath::new).toList();
     }
 
     private static Stream<String> pointersOf(ReplyFormat format) {
@@ -74,7 +77,7 @@ record ListedDevice(Lwm2mUrl url, List<String> sensors, List<LwM2mPath> resource
                 .map(JsonPointer::toString);
     }
 
-    private static boolean isResource(String path) {
+    static boolean isResource(String path) {
         return RESOURCE.matcher(path).matches()
                 && Stream.of(path.substring(1).split("/")).allMatch(id -> Integer.parseInt(id) <= MOST_ID);
     }

@@ -1,44 +1,45 @@
 package org.harbinger.gateway.lwm2m;
 
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
-import org.eclipse.leshan.core.ResponseCode;
+import org.eclipse.californium.core.coap.CoAP.ResponseCode;
+import org.eclipse.californium.core.coap.Message;
+import org.eclipse.californium.core.coap.MessageFormatException;
+import org.eclipse.californium.core.coap.Request;
+import org.eclipse.californium.core.coap.Response;
+import org.eclipse.californium.core.network.serialization.UdpDataParser;
 import org.eclipse.leshan.core.node.LwM2mPath;
-import org.eclipse.leshan.core.request.DownlinkRequest;
-import org.eclipse.leshan.core.request.ReadRequest;
-import org.eclipse.leshan.core.request.exception.ClientSleepingException;
-import org.eclipse.leshan.core.request.exception.InvalidResponseException;
-import org.eclipse.leshan.core.request.exception.SendFailedException;
-import org.eclipse.leshan.core.request.exception.UnconnectedPeerException;
-import org.eclipse.leshan.core.response.LwM2mResponse;
-import org.eclipse.leshan.core.response.ReadCompositeResponse;
-import org.eclipse.leshan.core.response.ReadResponse;
-import org.eclipse.leshan.server.registration.Registration;
+import org.harbinger.gateway.CoapReplies;
 import org.harbinger.gateway.Device;
 import org.harbinger.gateway.Lwm2mUrl;
 import org.harbinger.gateway.RegisteredLink;
+import org.harbinger.gateway.Unusable;
+import org.harbinger.gateway.lwm2m.Ways.Outcome;
+import org.harbinger.gateway.lwm2m.Ways.Way;
 import org.harbinger.protocol.Radio;
+import org.harbinger.runtime.Clock;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Asks the LwM2M devices that have registered with this gateway. One request asks for all of a device's sensors if the device has a
- * {@link Way} to answer that, and reads that come together share it.
+ * {@linkplain Ways way} to answer that, and reads that come together share it.
  */
 public final class Lwm2mLink implements RegisteredLink, AutoCloseable {
-    private static final int NOT_IMPLEMENTED = 501;
+    private static final Logger LOG = LoggerFactory.getLogger(Lwm2mLink.class);
 
     /**
      * The operator's choices.
      *
      * @param models a folder of object models, or null
-     * @param awake how long a device in queue mode listens after it was last heard
+     * @param awake how long a device in queue mode listens after it has registered or updated its registration
      * @param gathering how long a read waits for those of its device's other sensors
      */
     public record Settings(
@@ -47,23 +48,34 @@ public final class Lwm2mLink implements RegisteredLink, AutoCloseable {
         public static final Duration USUAL_GATHERING = Duration.ofMillis(200);
     }
 
+    /** The peer lasts while the device keeps its key, and the ways while it keeps its rows. */
+    private record Listed(ListedDevice device, Peer peer, Ways ways) {}
+
+    private final Clock clock;
+    private final Duration awake;
+    private final Models models;
+    private final Strangers strangers;
     private final SecureServer server;
+    private final RegistrationDesk desk;
+    private final Exchanges exchanges;
     private final SharedRequests shared;
-    private final long awakeMillis;
 
-    /** For each listed endpoint that has refused a way, the next one. */
-    private final Map<String, Way> firstWays = new ConcurrentHashMap<>();
-
-    private volatile Map<String, ListedDevice> listed = Map.of();
+    private volatile Map<String, Listed> byEndpoint = Map.of();
+    private volatile Radio.Listener listener = (_, _) -> {};
 
     /** Throws an {@link IllegalArgumentException} for the operator if the list is wrong. */
-    public Lwm2mLink(Settings settings, Map<String, Device> rows) throws IOException {
+    public Lwm2mLink(Settings settings, Map<String, Device> rows, Clock clock) throws IOException {
         Map<String, ListedDevice> first = ListedDevice.allIn(rows);
-        server = new SecureServer(settings.address, settings.models, settings.awake);
+        this.clock = clock;
+        awake = settings.awake;
+        models = Models.in(settings.models);
+        strangers = new Strangers(clock);
+        server = new SecureServer(settings.address, strangers);
+        desk = new RegistrationDesk(clock, server::send, this::woke);
+        exchanges = new Exchanges(server);
         shared = new SharedRequests(settings.gathering);
-        awakeMillis = settings.awake.toMillis();
         takeUp(first);
-        server.start();
+        server.start(this::receive);
     }
 
     public InetSocketAddress address() {
@@ -75,114 +87,155 @@ public final class Lwm2mLink implements RegisteredLink, AutoCloseable {
         takeUp(ListedDevice.allIn(rows));
     }
 
-    private synchronized void takeUp(Map<String, ListedDevice> next) {
-        listed.forEach((endpoint, old) -> {
-            ListedDevice now = next.get(endpoint);
-            if (now == null || !now.url().equals(old.url())) {
-                server.expel(endpoint);
-            }
-            if (!old.equals(now)) {
-                firstWays.remove(endpoint);
+    private synchronized void takeUp(Map<String, ListedDevice> devices) {
+        Map<String, Listed> next = new HashMap<>();
+        devices.forEach((endpoint, device) -> {
+            Listed old = byEndpoint.get(endpoint);
+            next.put(
+                    endpoint,
+                    new Listed(
+                            device,
+                            old != null && old.device.url().equals(device.url()) ? old.peer : new Peer(device.url()),
+                            old != null && old.device.equals(device)
+                                    ? old.ways
+                                    : new Ways(device.sensors().size())));
+        });
+        byEndpoint.forEach((endpoint, old) -> {
+            Listed now = next.get(endpoint);
+            if (now == null || !now.peer.equals(old.peer)) {
+                server.expel(old.peer);
             }
         });
-        next.values().forEach(device -> server.admit(device.url()));
-        listed = next;
+        byEndpoint = next;
+        next.values().forEach(listed -> server.admit(listed.peer));
+    }
+
+    private void receive(Peer peer, byte[] datagram) {
+        Message message;
+        try {
+            message = new UdpDataParser().parseMessage(datagram);
+        } catch (MessageFormatException | IllegalArgumentException | IllegalStateException why) {
+            LOG.debug("Ignored a datagram from {}", peer.url(), why);
+            if (peer.registration(clock.monotonicNanos()).isEmpty()) {
+                peer.unregister("the device has finished its handshake, and then sent what is not valid CoAP");
+            }
+            return;
+        }
+        message.setBytes(datagram);
+        if (message instanceof Request request) {
+            desk.serve(peer, request);
+        } else {
+            exchanges.receive(peer, message);
+        }
     }
 
     @Override
-    public Optional<Unreached> obstacle(Device device) {
+    public void listen(Radio.Listener next) {
+        listener = next;
+    }
+
+    private void woke(Peer peer) {
+        Listed listed = byEndpoint.get(peer.url().endpoint());
+        if (listed != null) {
+            listed.device.sensors().forEach(sensor -> listener.awake(sensor, awake.toMillis()));
+        }
+    }
+
+    @Override
+    public Optional<Unreached> obstacle(Device row) {
         try {
-            var _ = registered(Lwm2mUrl.of(device.url()).endpoint());
+            Listed listed = listed(row);
+            var _ = wayFor(listed, row, registered(listed.peer));
             return Optional.empty();
         } catch (Unreached why) {
             return Optional.of(why);
         }
     }
 
-    @Override
-    public void listen(Radio.Listener listener) {
-        server.whenHeard(endpoint -> Optional.ofNullable(listed.get(endpoint))
-                .ifPresent(device -> device.sensors().forEach(sensor -> listener.awake(sensor, awakeMillis))));
+    private Listed listed(Device row) throws Unreached {
+        Listed listed = byEndpoint.get(Lwm2mUrl.of(row.url()).endpoint());
+        if (listed == null || !listed.device.formats().contains(row.format())) {
+            throw new Unreached("the device's rows in the gateway's list have just changed");
+        }
+        return listed;
     }
 
-    boolean isListening(String endpoint) {
-        return server.registrationOf(endpoint)
-                .filter(registration -> !server.isAsleep(registration))
-                .isPresent();
+    private Registration registered(Peer peer) throws Unreached {
+        return peer.registration(clock.monotonicNanos())
+                .orElseThrow(() -> new Unreached(peer.whyUnregistered().orElseGet(strangers::whyUnheard)));
     }
 
-    private Registration registered(String endpoint) throws Unreached {
-        return server.registrationOf(endpoint)
-                .orElseThrow(
-                        () -> new Unreached(
-                                "the device has not registered with the gateway; check its server's address, its endpoint name and its key"));
-    }
-
-    private Registration listening(String endpoint) throws Unreached, Asleep {
-        Registration registration = registered(endpoint);
-        if (server.isAsleep(registration)) {
+    private Registration listening(Peer peer) throws Unreached, Asleep {
+        Registration registration = registered(peer);
+        if (peer.isAsleep(clock.monotonicNanos(), awake.toNanos())) {
             throw new Asleep();
         }
         return registration;
     }
 
-    @Override
-    public Optional<Answer> ask(Device row, Duration patience) throws IOException {
-        String endpoint = Lwm2mUrl.of(row.url()).endpoint();
-        ListedDevice device = listed.get(endpoint);
-        if (device == null) {
-            throw new Unreached("the device has just left the gateway's list");
-        }
-        Way way = firstWays.getOrDefault(endpoint, Way.COMPOSITE).orLater(listening(endpoint), device.resources());
-        return way == Way.OWN
-                ? request(endpoint, way, ListedDevice.resourcesOf(row), patience)
-                : shared.join(
-                        endpoint, device.sensors().size(), () -> request(endpoint, way, device.resources(), patience));
-    }
-
-    private Optional<Answer> request(String endpoint, Way way, List<LwM2mPath> resources, Duration patience)
-            throws IOException {
-        Registration registration = listening(endpoint);
-        DownlinkRequest<?> request = way.request(registration, resources)
+    private static Way wayFor(Listed listed, Device row, Registration registration) throws Unreached {
+        return listed.ways
+                .next(
+                        registration,
+                        listed.device.resources(),
+                        listed.device.formats().indexOf(row.format()),
+                        ListedDevice.resourcesOf(row.format()))
                 .orElseThrow(() -> new Unreached(
-                        "the sensor's paths are in several objects, and the device cannot read those in one request"));
-        SingleDatagram datagram = new SingleDatagram();
-        try {
-            LwM2mResponse response = server.send(registration, request, datagram, patience);
-            return Optional.ofNullable(response).map(given -> switch (given) {
-                case ReadCompositeResponse all when all.isSuccess() -> Bodies.of(all.getContent(), resources);
-                case ReadResponse one
-                when one.isSuccess() -> Bodies.of(((ReadRequest) request).getPath(), one, resources);
-                default -> failed(endpoint, way, given.getCode());
-            });
-        } catch (ClientSleepingException _) {
-            throw new Asleep();
-        } catch (UnconnectedPeerException _) {
-            throw new Unreached("the device's secure session has ended, and it has yet to begin another");
-        } catch (InvalidResponseException _) {
-            return Optional.of(
-                    refused(endpoint, way, "the reply cannot be decoded; check the models in --lwm2m-models"));
-        } catch (SendFailedException failure) {
-            if (!datagram.neededBlocks()) {
-                throw new IOException(failure);
-            }
-            return Optional.of(refused(endpoint, way, "the reply is too long for one datagram"));
-        } catch (InterruptedException _) {
-            throw new InterruptedIOException();
+                        "the sensor's paths are in several objects, and LwM2M 1.0 cannot read those in one request"));
+    }
+
+    @Override
+    public Optional<Answers> ask(Device row, Duration patience) throws IOException {
+        Listed listed = listed(row);
+        Way way = wayFor(listed, row, listening(listed.peer));
+        return way.isShared()
+                ? shared.join(
+                        listed.peer.url().endpoint(),
+                        listed.device.sensors().size(),
+                        () -> request(listed, way, listed.device.resources(), patience))
+                : request(listed, way, ListedDevice.resourcesOf(row.format()), patience);
+    }
+
+    private Optional<Answers> request(Listed listed, Way way, List<LwM2mPath> wanted, Duration patience)
+            throws IOException {
+        Registration registration = listening(listed.peer);
+        long sentNanos = clock.monotonicNanos();
+        Optional<Message> reply = exchanges.ask(
+                listed.peer, way.question().request(registration.links().root()), patience);
+        if (reply.isEmpty()) {
+            listed.peer.missedRead(sentNanos);
+            listed.ways.note(way, Outcome.MISS);
+            return Optional.empty();
         }
+        if (!(reply.get() instanceof Response response)) {
+            listed.ways.note(way, Outcome.REFUSAL);
+            return Optional.of(Answer.flawed("the device rejected the request with a CoAP reset"));
+        }
+        // A device that has registered again meanwhile may have answered with other versions of its objects.
+        Registration latest = listed.peer.registration(clock.monotonicNanos()).orElse(registration);
+        Answers answers = latest.links().hasObjectsOf(registration.links())
+                ? answersIn(response, new Samples(models, registration, way.question()))
+                : Answer.flawed("the device registered other objects while it was being read");
+        boolean isOwnFault = response.isServerError() && response.getCode() != ResponseCode.NOT_IMPLEMENTED;
+        listed.ways.note(
+                way,
+                answers instanceof Bodies bodies && bodies.hasAnyOf(wanted)
+                        ? Outcome.VALUE
+                        : isOwnFault ? Outcome.MISS : Outcome.REFUSAL);
+        return Optional.of(answers);
     }
 
-    /** A fault of the device's own may pass, and says nothing against the way of asking. */
-    private Answer failed(String endpoint, Way way, ResponseCode code) {
-        String flaw = "the device answered " + code;
-        return code.isClientError() || code.getCode() == NOT_IMPLEMENTED
-                ? refused(endpoint, way, flaw)
-                : Answer.flawed(flaw);
-    }
-
-    private Answer refused(String endpoint, Way way, String flaw) {
-        firstWays.put(endpoint, way.next());
-        return Answer.flawed(flaw);
+    private static Answers answersIn(Response response, Samples samples) {
+        Optional<String> flaw = CoapReplies.flawIn(response);
+        if (flaw.isPresent()) {
+            return Answer.flawed(flaw.get());
+        }
+        try {
+            return new Bodies(
+                    samples.question(), samples.in(response.getOptions().getContentFormat(), response.getPayload()));
+        } catch (Unusable why) {
+            return Answer.flawed("the reply " + why.getMessage());
+        }
     }
 
     @Override

@@ -11,14 +11,14 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
-import org.harbinger.gateway.DeviceLink.Answer;
+import org.harbinger.gateway.DeviceLink.Answers;
 
 /**
  * Lets the reads of one device's sensors share a request. A read can join only before the request leaves, since a reading that was
  * taken before a sensor's own probe must not verify it. Thread-safe.
  */
 final class SharedRequests {
-    private record Gathering(CountDownLatch missing, FutureTask<Optional<Answer>> request) {}
+    private record Gathering(CountDownLatch missing, FutureTask<Optional<Answers>> request) {}
 
     private final Map<String, Gathering> open = new HashMap<>();
     private final Duration longestWait;
@@ -28,7 +28,7 @@ final class SharedRequests {
     }
 
     /** Blocks until the request has ended. The first to come sends it, as soon as all {@code sensors} have come. */
-    Optional<Answer> join(String endpoint, int sensors, Callable<Optional<Answer>> request) throws IOException {
+    Optional<Answers> join(String endpoint, int sensors, Callable<Optional<Answers>> request) throws IOException {
         Gathering own = new Gathering(new CountDownLatch(sensors), new FutureTask<>(request));
         Gathering joined;
         synchronized (this) {

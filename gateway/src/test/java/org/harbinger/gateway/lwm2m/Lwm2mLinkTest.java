@@ -47,6 +47,7 @@ class Lwm2mLinkTest {
     private final List<AutoCloseable> opened = new ArrayList<>();
     private final List<PushedReading> pushed = new CopyOnWriteArrayList<>();
     private final BlockingQueue<String> wakeUps = new LinkedBlockingQueue<>();
+    private final SetClock clock = new SetClock();
     private Duration patience = Duration.ofSeconds(30);
     private Duration gathering = Duration.ZERO;
     private Duration awake = Duration.ofHours(1);
@@ -113,10 +114,10 @@ class Lwm2mLinkTest {
         LeshanDevice device = registered();
         device.knowsComposite = false;
 
-        assertThat(read("a").join().problem()).contains("NOT_FOUND");
+        assertThat(read("a").join().problem()).contains("4.04");
         assertThat(read("a").join()).isEqualTo(Reply.fresh(11.5));
         device.remark = "x".repeat(2_000);
-        assertThat(read("a").join().problem()).contains("too long for one datagram");
+        assertThat(read("a").join().problem()).contains("one CoAP block of several");
         assertThat(read("b").join()).isEqualTo(Reply.fresh(12.5));
 
         assertThat(device.contacts).containsExactly("FETCH /", "GET /30000", "GET /30000", "GET /30000/1/1");
@@ -194,9 +195,7 @@ class Lwm2mLinkTest {
         awake = Duration.ofMillis(1);
         start(Map.of("a", row("/30000/0/1")));
         LeshanDevice device = registered(Trait.QUEUE_MODE);
-        while (link.isListening(ENDPOINT)) {
-            Thread.sleep(10);
-        }
+        clock.advance(1);
 
         assertThat(radio.reaches("a")).isTrue();
         assertThat(read("a").join()).isEqualTo(Reply.ASLEEP);
@@ -239,13 +238,13 @@ class Lwm2mLinkTest {
 
     private void start(Map<String, Device> rows) throws IOException {
         InetSocketAddress any = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-        link = open(new Lwm2mLink(new Lwm2mLink.Settings(any, models, awake, gathering), rows));
+        link = open(new Lwm2mLink(new Lwm2mLink.Settings(any, models, awake, gathering), rows, clock));
         radio = open(new DeviceRadio(
                 rows,
                 new DeviceRadio.Settings(patience, any, "secret", TlsFiles.NONE),
                 pushed::add,
                 loops,
-                new SetClock()));
+                clock));
         radio.readLwm2mThrough(link);
         radio.listen((sensor, millis) -> wakeUps.add(sensor + " for " + millis));
     }
