@@ -35,7 +35,8 @@ final class Lwm2mOptions {
             names = "--lwm2m-awake-s",
             paramLabel = "N",
             defaultValue = "10",
-            description = "How long a device in queue mode listens after it has registered or updated its registration.")
+            description =
+                    "How long a device in queue mode listens after it has registered or updated its registration.")
     int awakeSeconds;
 
     Lwm2mLink open(Map<String, Device> devices) throws IOException {
@@ -49,6 +50,7 @@ final class Lwm2mOptions {
                         models,
                         Duration.ofSeconds(awakeSeconds),
                         Lwm2mLink.Settings.USUAL_GATHERING),
-                devices, RealHost.CLOCK);
+                devices,
+                RealHost.CLOCK);
     }
 }

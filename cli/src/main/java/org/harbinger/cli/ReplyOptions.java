@@ -63,7 +63,11 @@ final class ReplyOptions {
         return DeviceList.read(
                 list,
                 declared(),
-                (at, row) -> new Device(at.url(), formats.computeIfAbsent(row, ReplyOptions::formatOf), Header.parseLines(at.headers()), at.device()));
+                (at, row) -> new Device(
+                        at.url(),
+                        formats.computeIfAbsent(row, ReplyOptions::formatOf),
+                        Header.parseLines(at.headers()),
+                        at.device()));
     }
 
     /** The sensors of each device that sends by itself. */

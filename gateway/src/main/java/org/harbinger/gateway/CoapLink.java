@@ -99,7 +99,8 @@ final class CoapLink implements DeviceLink, AutoCloseable {
                 && open != null
                 && (response.getType() != CoAP.Type.ACK || response.getMID() == open.messageId)
                 && exchanges.remove(key, open)) {
-            socket.answer(response, from, CoapReplies.unknownCriticalOption(response).isEmpty());
+            socket.answer(
+                    response, from, CoapReplies.unknownCriticalOption(response).isEmpty());
             open.response.complete(Optional.of(response));
         } else {
             socket.answer(message, from, false);

@@ -129,8 +129,8 @@ public final class DeviceRadio implements Radio, AutoCloseable {
         Devices listed = devices;
         start(sensor, listed, done, (device, sentMillis) -> {
             Optional<? extends Answers> answers = linkTo(device).ask(device, patience);
-            answers.ifPresent(
-                    given -> listed.forEachSibling(sensor, (sibling, its) -> share(sibling, its, given.of(its), sentMillis)));
+            answers.ifPresent(given ->
+                    listed.forEachSibling(sensor, (sibling, its) -> share(sibling, its, given.of(its), sentMillis)));
             return replyIn(device, answers.map(given -> given.of(device)), sentMillis);
         });
     }

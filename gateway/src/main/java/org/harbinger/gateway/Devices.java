@@ -55,7 +55,7 @@ final class Devices {
     /** Names the first of the devices that can verify no match. */
     Optional<String> undeclaredWarning() {
         List<String> ids = listed.keySet().stream()
-.filter(id -> !leftOut.contains(id))
+                .filter(id -> !leftOut.contains(id))
                 .filter(id -> !Objects.requireNonNull(of(id)).format().measuresOnRequest())
                 .sorted()
                 .toList();
@@ -81,7 +81,7 @@ final class Devices {
     /** Visits the other sensors whose values are in this one's replies. */
     void forEachSibling(String sensor, BiConsumer<String, Device> visitor) {
         Resource shared = resourceOf(Objects.requireNonNull(of(sensor)).url());
- for (String other : byResource.getOrDefault(shared, List.of())) {
+        for (String other : byResource.getOrDefault(shared, List.of())) {
             if (!other.equals(sensor)) {
                 visitor.accept(other, Objects.requireNonNull(of(other)));
             }

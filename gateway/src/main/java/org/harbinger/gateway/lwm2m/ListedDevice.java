@@ -63,7 +63,10 @@ record ListedDevice(Lwm2mUrl url, List<String> sensors, List<ReplyFormat> format
 
     /** The resources of all its sensors. */
     List<LwM2mPath> resources() {
-        return formats.stream().flatMap(format -> resourcesOf(format).stream()).distinct().toList();
+        return formats.stream()
+                .flatMap(format -> resourcesOf(format).stream())
+                .distinct()
+                .toList();
     }
 
     /** The resources of one sensor, its value's first. */

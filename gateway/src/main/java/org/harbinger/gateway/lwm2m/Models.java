@@ -65,8 +65,10 @@ final class Models {
     }
 
     ResourceModel.Type typeOf(Registration device, LwM2mPath resource) throws Unusable {
-        List<ResourceModel.Type> types =
-                of(device, resource).stream().map(model -> model.type).distinct().toList();
+        List<ResourceModel.Type> types = of(device, resource).stream()
+                .map(model -> model.type)
+                .distinct()
+                .toList();
         if (types.size() == 1) {
             return types.getFirst();
         }
@@ -92,6 +94,8 @@ final class Models {
         LwM2mVersion lwm2m = device.isVersion11() ? LwM2mVersion.V1_1 : LwM2mVersion.V1_0;
         return new Key(
                 object,
-                device.links().versionOf(object).orElse(Objects.toString(CORE.getDefaultVersion(object, lwm2m), "1.0")));
+                device.links()
+                        .versionOf(object)
+                        .orElse(Objects.toString(CORE.getDefaultVersion(object, lwm2m), "1.0")));
     }
 }

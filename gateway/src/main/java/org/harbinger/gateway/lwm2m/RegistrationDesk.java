@@ -95,8 +95,11 @@ final class RegistrationDesk {
             return response;
         } catch (Refused why) {
             // The device may have new firmware, so what it said of its objects before no longer holds.
+            // But a stray block may be a late copy from the registration that is in force.
+            boolean isStray = why.code == ResponseCode.REQUEST_ENTITY_INCOMPLETE
+                    && peer.registration(nowNanos).isPresent();
             String problem = "the gateway refused the device's registration, since " + why.getMessage();
-            if (peer.unregister(problem)) {
+            if (!isStray && peer.unregister(problem)) {
                 LOG.warn("{}: {}", peer.url(), problem);
             }
             Response response = new Response(why.code);

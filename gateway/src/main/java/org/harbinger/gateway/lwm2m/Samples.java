@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.eclipse.californium.core.coap.MediaTypeRegistry;
-import org.eclipse.leshan.core.model.ResourceModel.Type;
+import org.eclipse.leshan.core.model.ResourceModel;
 import org.eclipse.leshan.core.node.LwM2mPath;
 import org.harbinger.gateway.Payload;
 import org.harbinger.gateway.Senml;
@@ -66,12 +66,13 @@ record Samples(Models models, Registration device, Question question) {
     /** Plain text has a boolean as 0 or 1, and opaque bytes in base 64, which can look like a number. */
     private JsonNode plain(String text) throws Unusable {
         LwM2mPath path = asked();
-        List<Type> types = models.of(device, path).stream().map(model -> model.type).toList();
+        List<ResourceModel.Type> types =
+                models.of(device, path).stream().map(model -> model.type).toList();
         JsonNodeFactory nodes = JsonNodeFactory.instance;
-        if (types.contains(Type.BOOLEAN)) {
+        if (types.contains(ResourceModel.Type.BOOLEAN)) {
             return text.matches("[01]") ? nodes.booleanNode(text.equals("1")) : nodes.nullNode();
         }
-        if (types.contains(Type.OPAQUE)) {
+        if (types.contains(ResourceModel.Type.OPAQUE)) {
             return nodes.nullNode();
         }
         // Only as numbers can 0 and 1 say whether the device is in service.

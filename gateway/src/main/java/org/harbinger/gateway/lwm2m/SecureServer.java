@@ -99,7 +99,7 @@ final class SecureServer implements AutoCloseable {
                 .build();
         connector = new DTLSConnector(config, connections) {};
         connector.setEndpointContextMatcher(new PrincipalEndpointContextMatcher() {
-            /** With no session, the library would keep the datagram until a handshake ends, long after its read. */
+            // With no session, the library would keep the datagram until a handshake ends, long after its read.
             @Override
             public boolean isToBeSent(EndpointContext datagram, @Nullable EndpointContext session) {
                 return session != null

@@ -6,7 +6,7 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
-import org.eclipse.leshan.core.model.ResourceModel.Type;
+import org.eclipse.leshan.core.model.ResourceModel;
 import org.eclipse.leshan.core.node.LwM2mPath;
 import org.harbinger.gateway.Unusable;
 import tools.jackson.databind.JsonNode;
@@ -67,25 +67,28 @@ final class Tlv {
         }
     }
 
-    private static JsonNode decode(ByteBuffer content, LwM2mPath path, Type type) throws Unusable {
+    private static JsonNode decode(ByteBuffer content, LwM2mPath path, ResourceModel.Type type) throws Unusable {
         int length = content.remaining();
         byte[] bytes = new byte[length];
         content.get(0, bytes);
         boolean isWhole = length == 1 || length == 2 || length == 4 || length == 8;
         JsonNodeFactory nodes = JsonNodeFactory.instance;
-        return switch (type) {
-            case Type _
-            when (type == Type.INTEGER || type == Type.TIME) && isWhole -> nodes.numberNode(new BigInteger(bytes));
-            case Type _ when type == Type.UNSIGNED_INTEGER && isWhole -> nodes.numberNode(new BigInteger(1, bytes));
-            case Type _ when type == Type.FLOAT && length == 4 -> nodes.numberNode((double) content.getFloat());
-            case Type _ when type == Type.FLOAT && length == 8 -> nodes.numberNode(content.getDouble());
-            case Type _
-            when type == Type.BOOLEAN && length == 1 && (bytes[0] & ~1) == 0 -> nodes.booleanNode(bytes[0] == 1);
+        JsonNode value = switch (type) {
+            case INTEGER, TIME -> isWhole ? nodes.numberNode(new BigInteger(bytes)) : null;
+            case UNSIGNED_INTEGER -> isWhole ? nodes.numberNode(new BigInteger(1, bytes)) : null;
+            case FLOAT ->
+                length == 4 || length == 8
+                        ? nodes.numberNode(length == 4 ? content.getFloat() : content.getDouble())
+                        : null;
+            case BOOLEAN -> length == 1 && (bytes[0] & ~1) == 0 ? nodes.booleanNode(bytes[0] == 1) : null;
             case STRING -> nodes.stringNode(text(content));
-            default ->
-                throw new Unusable("has bytes at " + path + " that are no number, boolean or text of its model's type, "
-                        + type);
+            case null, default -> null;
         };
+        if (value == null) {
+            throw new Unusable(
+                    "has bytes at " + path + " that are no number, boolean or text of its model's type, " + type);
+        }
+        return value;
     }
 
     static String text(ByteBuffer bytes) throws Unusable {

@@ -10,15 +10,18 @@ import org.eclipse.leshan.core.node.LwM2mPath;
  * Thread-safe.
  *
  * <p>It begins with one request for all the sensors: a Read-Composite, and then a Read. After those each sensor is asked for alone, and
- * goes round its own ways, so that one whose resource is missing costs the others nothing. A way that once worked is tried again.
+ * goes round its own ways, so that one whose resource is missing costs the others nothing. The failure may have been a passing one, so
+ * it returns to the first way now and then.
  */
 final class Ways {
     private static final int COMPOSITE = 0;
     private static final int ENCLOSING = 1;
     private static final int OWN = 2;
 
-    /** The values that a lesser way gives before the gateway returns to a better one that has worked. */
-    private static final int VALUES_BEFORE_RETURN = 10;
+    /** The values that a lesser way gives before the best is tried again. Each try that fails makes the next wait four times as long. */
+    private static final int LEAST_VALUES_BEFORE_RETURN = 10;
+
+    private static final int MOST_VALUES_BEFORE_RETURN = 640;
 
     enum Outcome {
         VALUE,
@@ -41,7 +44,7 @@ final class Ways {
     private final boolean[] missed;
 
     private int stage = COMPOSITE;
-    private int bestProven = OWN;
+    private int valuesBeforeReturn = LEAST_VALUES_BEFORE_RETURN;
     private int lesserValues;
 
     Ways(int sensors) {
@@ -56,7 +59,8 @@ final class Ways {
                 .map(question -> new Way(question, COMPOSITE, sensor, (byte) 0));
         Optional<Way> enclosing =
                 Question.read(device, all).map(question -> new Way(question, ENCLOSING, sensor, (byte) 0));
-        List<Question> alone = Stream.concat(Question.read(device, own).stream(), Question.composites(device, own).stream())
+        List<Question> alone = Stream.concat(
+                        Question.read(device, own).stream(), Question.composites(device, own).stream())
                 .toList();
         return Stream.concat(composite.stream(), enclosing.stream())
                 .filter(way -> way.stage >= stage)
@@ -75,13 +79,12 @@ final class Ways {
             stage = Math.max(stage, way.stage + 1);
         } else if (fails) {
             turns[way.sensor] = (byte) (way.turn + 1);
-        } else if (outcome == Outcome.VALUE && way.stage <= bestProven) {
-            bestProven = way.stage;
+        } else if (outcome == Outcome.VALUE && stage == COMPOSITE) {
+            valuesBeforeReturn = LEAST_VALUES_BEFORE_RETURN;
+        } else if (outcome == Outcome.VALUE && ++lesserValues >= valuesBeforeReturn) {
+            stage = COMPOSITE;
             lesserValues = 0;
-        } else if (outcome == Outcome.VALUE && ++lesserValues == VALUES_BEFORE_RETURN) {
-            // It must prove itself anew, so a way that has ended for good costs one more try and no more.
-            stage = bestProven;
-            bestProven = OWN;
+            valuesBeforeReturn = Math.min(4 * valuesBeforeReturn, MOST_VALUES_BEFORE_RETURN);
         }
     }
 }

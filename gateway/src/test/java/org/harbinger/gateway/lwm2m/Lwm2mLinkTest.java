@@ -240,11 +240,7 @@ class Lwm2mLinkTest {
         InetSocketAddress any = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         link = open(new Lwm2mLink(new Lwm2mLink.Settings(any, models, awake, gathering), rows, clock));
         radio = open(new DeviceRadio(
-                rows,
-                new DeviceRadio.Settings(patience, any, "secret", TlsFiles.NONE),
-                pushed::add,
-                loops,
-                clock));
+                rows, new DeviceRadio.Settings(patience, any, "secret", TlsFiles.NONE), pushed::add, loops, clock));
         radio.readLwm2mThrough(link);
         radio.listen((sensor, millis) -> wakeUps.add(sensor + " for " + millis));
     }
