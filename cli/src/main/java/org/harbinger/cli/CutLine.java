@@ -2,6 +2,7 @@ package org.harbinger.cli;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,12 +15,16 @@ final class CutLine {
 
     private CutLine() {}
 
-    /** Its page comes again, since the cursor is saved only after a whole one. Any other end of the file is left. */
-    static void dropFrom(Path output) throws IOException {
-        if (!Files.isRegularFile(output) || !Files.isReadable(output) || !Files.isWritable(output)) {
+    /**
+     * Its page comes again, since the cursor is saved only after a whole one. Any other end of the file is left.
+     *
+     * @param writer that which goes on writing the file. Unless it appends, its position must move back too, or it would leave a hole.
+     */
+    static void dropFrom(Path output, FileChannel writer) throws IOException {
+        if (!Files.isRegularFile(output) || !Files.isReadable(output)) {
             return;
         }
-        try (RandomAccessFile file = new RandomAccessFile(output.toFile(), "rw")) {
+        try (RandomAccessFile file = new RandomAccessFile(output.toFile(), "r")) {
             byte[] end = new byte[(int) Math.min(file.length(), MOST_BYTES)];
             file.seek(file.length() - end.length);
             file.readFully(end);
@@ -28,7 +33,7 @@ final class CutLine {
             boolean isOurs = Stream.of("{\"id\":\"", "{\"gap\":{")
                     .anyMatch(start -> last.startsWith(start) || start.startsWith(last));
             if (!last.isEmpty() && last.length() < MOST_BYTES && isOurs) {
-                file.setLength(file.length() - last.length());
+                writer.truncate(file.length() - last.length());
             }
         }
     }

@@ -1,6 +1,7 @@
 package org.harbinger.cli;
 
 import java.io.FileDescriptor;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -86,9 +87,9 @@ final class ReadingsCommand implements Callable<Integer> {
             String saved = file == null ? null : file.read();
             String cursor = saved == null ? after : saved;
             if (file != null && eachPage == null) {
-                CutLine.dropFrom(OUTPUT);
+                CutLine.dropFrom(OUTPUT, new FileOutputStream(FileDescriptor.out).getChannel());
             }
-            // The first request does not wait, so that the place at which it starts is saved at once.
+            // The first request does not wait, so a place from "now" is saved before any line is given.
             for (Duration wait = Duration.ZERO; ; wait = follows ? WAIT : Duration.ZERO) {
                 FeedPage page = next(feed, cursor, wait);
                 FeedGap gap = page.gap();
@@ -163,7 +164,7 @@ final class ReadingsCommand implements Callable<Integer> {
             run(eachPage, lines);
             return true;
         }
-        System.out.write(lines, 0, lines.length);
+        Terminal.printUtf8(lines);
         if (Terminal.lostOutput()) {
             if (cursorFile == null && Terminal.outputIsPipe()) {
                 return false;

@@ -5,6 +5,7 @@ import java.io.OutputStreamWriter;
 import java.io.PrintStream;
 import java.io.UncheckedIOException;
 import java.io.Writer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
@@ -27,6 +28,14 @@ final class Terminal {
     static void guardStandardStreams() {
         System.setOut(guarded(RAW_OUT));
         System.setErr(guarded(RAW_ERR));
+    }
+
+    /** Prints data such as JSON, which is UTF-8 in any locale. */
+    static void printUtf8(byte[] text) throws IOException {
+        System.out.flush();
+        Writer out = guarded(new OutputStreamWriter(RAW_OUT, StandardCharsets.UTF_8));
+        out.write(new String(text, StandardCharsets.UTF_8));
+        out.flush();
     }
 
     /** Whether some of standard output was lost, as on a full disk. A {@link PrintStream} throws nothing for that. */

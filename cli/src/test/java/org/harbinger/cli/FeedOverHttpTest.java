@@ -7,6 +7,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -164,6 +165,39 @@ class FeedOverHttpTest {
 
         assertThat(again.waitFor()).isZero();
         assertThat(Files.readString(output)).isEqualTo(get("", key).join().body());
+    }
+
+    @Test
+    void norDoesItIfTheOutputIsSharedAndDoesNotAppend() throws Exception {
+        push(1);
+        Path output = folder.resolve("readings.jsonl");
+        ProcessBuilder again =
+                Launched.builder(Main.class, environment(), "readings", "--cursor-file=" + folder.resolve("cursor"));
+        again.command().addAll(0, List.of("sh", "-c", "printf '{\"id\":\"we'; exec \"$@\"", "sh"));
+
+        assertThat(again.redirectOutput(output.toFile()).start().waitFor()).isZero();
+        assertThat(Files.readString(output)).isEqualTo(get("", key).join().body());
+    }
+
+    @Test
+    void theCommandPrintsUtf8InAnyLocale() throws Exception {
+        String id = "Straße";
+        server.operator
+                .call(
+                        "POST",
+                        "/v1/sensors",
+                        List.of(Map.of("id", id, "kind", "river-gauge", "lat", 50, "lon", 1, "reads_per_hour", 0)))
+                .join();
+        server.client
+                .pusher(server.token)
+                .push(List.of(PushedReading.of(id, 1, takenMillis)))
+                .join();
+        ProcessBuilder command = Launched.builder(Main.class, environment(), "readings");
+        command.command().add(1, "-Dstdout.encoding=ISO-8859-1");
+
+        assertThat(command.start().getInputStream())
+                .asString(StandardCharsets.UTF_8)
+                .contains(id);
     }
 
     @Test

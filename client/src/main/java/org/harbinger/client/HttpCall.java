@@ -163,6 +163,14 @@ final class HttpCall<T> extends Call<T, ServerLink> {
             hangUp.run();
         }
 
+        /** A search's answer goes stale on its way, so it gets no more time for being long. */
+        @Override
+        public void progressed(int bytes) {
+            if (request.kind() == ApiRequest.Kind.READ) {
+                attempt.progressed(bytes);
+            }
+        }
+
         @Override
         public void replied(Line.Response response) {
             over = true;
@@ -226,6 +234,12 @@ final class HttpCall<T> extends Call<T, ServerLink> {
 
     private static boolean isUntrusted(@Nullable Throwable cause) {
         return cause != null && (cause instanceof CertificateException || isUntrusted(cause.getCause()));
+    }
+
+    /** A search fails quickly, and a write is slow to fail on every server alike. */
+    @Override
+    protected boolean blamesSlowFailures() {
+        return request.kind() == ApiRequest.Kind.READ;
     }
 
     @Override

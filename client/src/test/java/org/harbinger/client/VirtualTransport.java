@@ -36,6 +36,9 @@ final class VirtualTransport implements Transport {
     long replyMillis = 1;
     ToLongFunction<URI> distanceMillis = _ -> 0;
     LongSupplier otherReplyMillis = () -> 1;
+    /** Unless it is 0, a reply's listener hears of so many bytes in each second until the reply. */
+    int bytesASecond;
+
     int hangUps;
     Map<String, String> lastHeaders = Map.of();
     byte[] lastBody = {};
@@ -92,7 +95,12 @@ final class VirtualTransport implements Transport {
             int code = status.applyAsInt(server);
             boolean[] wanted = {code != SILENCE};
             long millis = message.target().startsWith("/v1/search") ? replyMillis : otherReplyMillis.getAsLong();
-            schedule((millis + distanceMillis.applyAsLong(server)) * 1_000_000, () -> {
+            long totalMillis = millis + distanceMillis.applyAsLong(server);
+            int bytes = bytesASecond;
+            for (long atMillis = 1_000; bytes > 0 && atMillis < totalMillis; atMillis += 1_000) {
+                schedule(atMillis * 1_000_000, () -> listener.progressed(bytes));
+            }
+            schedule(totalMillis * 1_000_000, () -> {
                 if (wanted[0]) {
                     onHeard.run();
                     byte[] body =

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 public abstract class Call<T, L extends Link> {
     private static final long OVERDUE_NANOS = 1_000_000_000;
 
+    /** A reply that keeps up with 64 kbit/s is never late. */
+    private static final long SLOWEST_BYTE_NANOS = 125_000;
+
     private static final long FIRST_PAUSE_NANOS = 100_000_000;
     private static final long LONGEST_PAUSE_NANOS = 1_000_000_000;
 
@@ -60,6 +63,11 @@ public abstract class Call<T, L extends Link> {
     private final List<L> lacking = new ArrayList<>(0);
 
     private long lastAttemptNanos;
+    /** The time that replies have spent on arriving, which does not make the call late, and when a part last came. */
+    private long arrivingNanos;
+
+    private long lastPartNanos;
+
     /** The next repeat is due then, unless a server fails first. */
     private long repeatAtNanos;
 
@@ -75,6 +83,7 @@ public abstract class Call<T, L extends Link> {
         this.caller = caller;
         this.terms = terms;
         this.startNanos = caller.nowNanos();
+        this.lastPartNanos = startNanos;
         this.repeatAtNanos = startNanos + terms.waitNanos + terms.latency.lateNanos();
     }
 
@@ -94,6 +103,11 @@ public abstract class Call<T, L extends Link> {
     /** Called on each tick that finds every server down. The call goes on, unless this ends it. */
     protected void stranded() {}
 
+    /** Whether a server that is slow to fail this request is left alone for much longer than usual. */
+    protected boolean blamesSlowFailures() {
+        return false;
+    }
+
     /** {@code known} is an incomplete answer that the caller has already, and which will do if no better comes soon. */
     protected final void start(@Nullable T known) {
         caller.began(this, startNanos);
@@ -107,7 +121,7 @@ public abstract class Call<T, L extends Link> {
     }
 
     final void tick(long nowNanos) {
-        long lateNanos = nowNanos - startNanos - terms.waitNanos;
+        long lateNanos = nowNanos - startNanos - terms.waitNanos - arrivingNanos;
         if (over) {
             return;
         }
@@ -233,9 +247,13 @@ public abstract class Call<T, L extends Link> {
                 loser.link.lostRace(nowNanos);
             }
             if (lastAttemptNanos - loser.sentNanos > terms.waitNanos + OVERDUE_NANOS) {
-                loser.link.shun(nowNanos);
+                shun(loser.link, lastAttemptNanos - loser.sentNanos, nowNanos);
             }
         }
+    }
+
+    private void shun(L link, long wastedNanos, long nowNanos) {
+        link.shunFor(blamesSlowFailures() ? wastedNanos : 0, nowNanos);
     }
 
     private void accept(T reply, Attempt from, long nowNanos) {
@@ -355,6 +373,15 @@ public abstract class Call<T, L extends Link> {
             return sentNanos;
         }
 
+        /** A part of a long reply has come. */
+        public void progressed(int bytes) {
+            long nowNanos = caller.nowNanos();
+            long earnedNanos = Math.min(nowNanos - lastPartNanos, bytes * SLOWEST_BYTE_NANOS);
+            lastPartNanos = nowNanos;
+            arrivingNanos += earnedNanos;
+            repeatAtNanos += earnedNanos;
+        }
+
         public void answered(T reply) {
             if (leave()) {
                 accept(reply, this, caller.nowNanos());
@@ -367,7 +394,7 @@ public abstract class Call<T, L extends Link> {
             }
             switch (refusal.code()) {
                 case UNAVAILABLE -> {
-                    link.shun(caller.nowNanos());
+                    shun(link, caller.nowNanos() - sentNanos, caller.nowNanos());
                     moveOn(link, String.valueOf(refusal.getMessage()));
                 }
                 case OVER_QUOTA -> overloaded(refusal, caller.nowNanos());

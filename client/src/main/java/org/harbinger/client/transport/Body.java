@@ -65,6 +65,7 @@ final class Body {
         makeRoom(more);
         part.getBytes(part.readerIndex(), bytes, length, more);
         length += more;
+        listener.progressed(more);
     }
 
     /** Hands over the whole response, after which this is not to be used. */

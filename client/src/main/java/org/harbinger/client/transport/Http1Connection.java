@@ -34,7 +34,8 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> {
     Http1Connection(Dialer dialer, Http1Line line) {
         this.dialer = dialer;
         this.line = line;
-        HttpDecoderConfig config = new HttpDecoderConfig().setMaxChunkSize(Integer.MAX_VALUE);
+        HttpDecoderConfig config =
+                new HttpDecoderConfig().setMaxChunkSize(Integer.MAX_VALUE).setMaxHeaderSize(Line.MOST_HEADER_BYTES);
         this.connected = dialer.connect(new HttpClientCodec(config, false, false), this);
     }
 

@@ -63,6 +63,7 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
                 .frameListener(frames)
                 .initialSettings(Http2Settings.defaultSettings()
                         .pushEnabled(false)
+                        .maxHeaderListSize(Line.MOST_HEADER_BYTES)
                         .initialWindowSize(WINDOW_BYTES)
                         .maxFrameSize(FRAME_BYTES))
                 // An address is never sent twice, and would only push the other headers out of the table.

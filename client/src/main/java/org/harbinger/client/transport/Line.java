@@ -6,6 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Carries requests to one server, each once, on its {@link Transport}'s thread. */
 public interface Line {
+    /** Of a reply's headers. The feed's cursor can take half of it, for a thousand kinds. */
+    int MOST_HEADER_BYTES = 64 << 10;
+
     /** The headers' names are in lower case. */
     record Message(String method, String target, Map<String, String> headers, byte[] body) {
         public static Message get(String target, Map<String, String> headers) {
@@ -50,6 +53,9 @@ public interface Line {
         void replied(Response response);
 
         void failed(Throwable cause);
+
+        /** So many more bytes of the reply's body have come. */
+        default void progressed(int bytes) {}
     }
 
     /** If the reply is a 200, it hears the body as that arrives. The body of its outcome is then empty. */

@@ -17,6 +17,7 @@ import org.harbinger.index.calls.RetryDeadline;
 import org.harbinger.index.calls.Service;
 import org.harbinger.index.feed.wire.FeedReply;
 import org.harbinger.index.feed.wire.FeedRequest;
+import org.harbinger.index.feed.wire.Limits;
 import org.harbinger.index.metadata.ShardRange;
 import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.time.ServerClock;
@@ -43,6 +44,7 @@ public final class Feed {
     private final Rpc rpc;
     private final Supplier<Topology> topology;
     private final Supplier<CompletableFuture<Topology>> refresh;
+    private final ExpiryClock expiry;
     private final Receipts receipts;
     private final ChunkCopies copies;
     private final ShardFeeds shards;
@@ -83,7 +85,8 @@ public final class Feed {
         this.topology = topology;
         this.copies = new ChunkCopies(host, rpc, replicas, topology);
         this.shards = new ShardFeeds(rpc, clock);
-        ReplicaFeeds local = new ReplicaFeeds(host, clock, replicas, topology, copies);
+        this.expiry = new ExpiryClock(clock);
+        ReplicaFeeds local = new ReplicaFeeds(host, expiry, replicas, topology, copies);
         rpc.register(
                 Service.FEED.number(),
                 (_, request) -> local.answer(Futures.parse(FeedRequest.parser(), request))
@@ -98,6 +101,11 @@ public final class Feed {
     /** For a new replica. */
     public FeedLog newLog(long group) {
         return new FeedLog(group, copies.files());
+    }
+
+    /** How much a shard of so many sensors is to keep now. */
+    public Limits limits(Topology metadata, int sensors) {
+        return expiry.limits(metadata, sensors);
     }
 
     /** How many of the feed's files this server has yet to copy from others. */
@@ -159,8 +167,13 @@ public final class Feed {
             long endNanos = clock.monotonicNanos() + ask.waitMillis * 1_000_000;
             String after = ask.after;
             if (after == null || after.equals(FeedPage.NOW)) {
+                // No second request can find the same "now", so a reader must be able to save it before it has any
+                // line.
+                boolean givesOnlyCursor = after != null && ask.waitMillis == 0;
                 return patiently(() -> start(ask.kind == null ? "" : ask.kind, after != null))
-                        .thenCompose(start -> follow(Cursor.parse(start.cursor()), ask, endNanos, keepsWaiting));
+                        .thenCompose(start -> givesOnlyCursor
+                                ? CompletableFuture.completedFuture(start)
+                                : follow(Cursor.parse(start.cursor()), ask, endNanos, keepsWaiting));
             }
             Cursor cursor = Cursor.parse(after);
             String kind = cursor.head().getKind();

@@ -11,7 +11,6 @@ import org.harbinger.index.feed.wire.Chunk;
 import org.harbinger.index.feed.wire.FeedState;
 import org.harbinger.index.feed.wire.FeedStep;
 import org.harbinger.index.feed.wire.Limits;
-import org.harbinger.index.metadata.Settings;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,9 +110,9 @@ public final class FeedLog {
     }
 
     /** For the leader: the step that keeps the feed within its limits, or null if none is due. */
-    public @Nullable FeedStep trimming(Settings settings, int sensors, long nowMillis) {
-        Limits limits = Retention.withGrace(Retention.stated(settings, sensors, nowMillis));
-        return hasOldOpenChunk(nowMillis) || excess(limits) > 0
+    public @Nullable FeedStep trimming(Limits stated) {
+        Limits limits = Retention.withGrace(stated);
+        return hasOldOpenChunk(stated.getAtMs()) || excess(limits) > 0
                 ? FeedStep.newBuilder().setTrim(limits).build()
                 : null;
     }

@@ -16,15 +16,13 @@ import org.harbinger.index.feed.wire.Chunk;
 import org.harbinger.index.feed.wire.FeedReply;
 import org.harbinger.index.feed.wire.FeedRequest;
 import org.harbinger.index.feed.wire.FeedStep;
-import org.harbinger.index.feed.wire.Limits;
 import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.shard.wire.Command;
 import org.harbinger.index.shard.wire.ShardInfo;
-import org.harbinger.index.time.ServerClock;
 import org.harbinger.runtime.Host;
 
 /** Answers for the feeds of this server's replicas. A group's loop only lends a view, and the rest is done in the background. */
-record ReplicaFeeds(Host host, ServerClock clock, Replicas replicas, Supplier<Topology> topology, ChunkCopies copies) {
+record ReplicaFeeds(Host host, ExpiryClock expiry, Replicas replicas, Supplier<Topology> topology, ChunkCopies copies) {
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(2);
     private static final int MOST_SPANS = 8;
 
@@ -56,8 +54,7 @@ record ReplicaFeeds(Host host, ServerClock clock, Replicas replicas, Supplier<To
             throw RetryDeadline.notYet("a shard is being made or recovered");
         }
         View view = shard.feed().viewAfter(request.getAfter());
-        Limits limits = Retention.stated(topology.get().settings(), range.getSensors(), clock.wallMillis());
-        long expired = clock.givesAges() ? shard.feed().expiredThrough(limits) : view.droppedThrough();
+        long expired = shard.feed().expiredThrough(expiry.limits(topology.get(), range.getSensors()));
         return new Seen(
                 view,
                 FeedReply.newBuilder()

@@ -92,7 +92,7 @@ final class ShardUpkeep {
         FeedLog feed = state.feed.log();
         FeedStep step = feed == null || !context.clock().givesAges()
                 ? null
-                : feed.trimming(metadata.settings(), state.table.size(), clock.wallMillis());
+                : feed.trimming(context.feed().limits(metadata, state.table.size()));
         if (step != null) {
             var _ = group.propose(Command.newBuilder().setFeed(step).build().toByteString());
         }

@@ -128,6 +128,11 @@ public final class ServerClock implements Clock {
         return suspends.sleptMillis();
     }
 
+    /** Whether most servers keep its time, or did when they last answered. A lone server's time never is. */
+    public boolean isConfirmed() {
+        return judged.time.confirmed();
+    }
+
     /** Whether nothing may be dated yet. */
     public boolean isInDoubt() {
         return waiting || hasUnjudgedLeap();

@@ -2,6 +2,7 @@ package org.harbinger.index.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.harbinger.api.Family;
@@ -17,6 +18,8 @@ import org.harbinger.index.TestCluster;
 import org.harbinger.index.metadata.Topology;
 import org.harbinger.sim.SimDisk;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A cursor rests on nothing that only one server knows. */
 class FeedCursorTest {
@@ -132,6 +135,57 @@ class FeedCursorTest {
 
         assertThat(page).isDone();
         assertThat(page.join().readings()).extracting(FeedReading::id).containsExactly("d7");
+    }
+
+    @Test
+    void nowWithNoWaitGivesOnlyItsCursorHoweverBusyTheFeedIs() {
+        TestCluster cluster = new TestCluster(6, 3);
+        FeedCity city = new FeedCity(cluster, 30);
+
+        for (int round = 0; round < 100; round++) {
+            var _ = cluster.registry()
+                    .push(List.of(PushedReading.of("d" + round % 30, 5, cluster.sim.nowMillis() - 1)), "");
+            cluster.sim.runFor(Duration.ofNanos(100_000L * round));
+
+            assertThat(cluster.await(city.ask("s1", FeedPage.NOW, 100, 0)).readings())
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    void aLoneServersClockThatLeapsAheadErasesNothing() {
+        TestCluster cluster = new TestCluster(7, 1);
+        FeedCity city = new FeedCity(cluster, 2);
+        TestCluster.GATEWAYS.forEach(gateway -> cluster.gateway(gateway).crash());
+        FeedCity.Reader reader = city.reader(null).catchUp();
+        city.push(2);
+        cluster.runSeconds(4_000);
+
+        cluster.machine("s0").clock().jump(Duration.ofDays(4));
+        cluster.runSeconds(600);
+
+        city.reader(null).catchUp().assertHasAll();
+        reader.catchUp().assertHasAll();
+    }
+
+    /** Of five servers, one stays away, so that neither time has a majority. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 5})
+    void norDoClocksThatAreAheadFromTheirBoot(int servers) {
+        TestCluster cluster = new TestCluster(8, servers);
+        FeedCity city = new FeedCity(cluster, 2);
+        TestCluster.GATEWAYS.forEach(gateway -> cluster.gateway(gateway).crash());
+        FeedCity.Reader reader = city.reader(null).catchUp();
+        city.push(2);
+        cluster.runSeconds(20);
+        List<String> all = cluster.running();
+
+        all.forEach(server -> cluster.machine(server).losePower());
+        all.stream().limit(2).forEach(server -> cluster.machine(server).clock().jump(Duration.ofDays(4)));
+        all.stream().limit(4).forEach(cluster::start);
+        cluster.runSeconds(200);
+
+        reader.catchUp().assertHasAll();
     }
 
     private static void push(TestCluster cluster, String id) {

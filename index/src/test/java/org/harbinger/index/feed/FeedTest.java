@@ -115,7 +115,7 @@ class FeedTest {
                 new byte[] {'a'},
                 new Said(3, nowMillis, 1, FeedReading.Source.PUSH, FeedReading.Status.OK, false, false));
 
-        log.apply(log.trimming(cluster.node().topology().settings(), 1, nowMillis + 1_000));
+        log.apply(log.trimming(Retention.stated(cluster.node().topology().settings(), 1, nowMillis + 1_000)));
 
         assertThat(log.viewAfter(0).droppedThrough()).isZero();
         assertThat(log.chunks()).hasSize(1);
