@@ -70,12 +70,12 @@ final class PushCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        PushedReading single =
+        byte[] single =
                 BadUsage.unlessUnderstood(() -> Optional.ofNullable(single())).orElse(null);
         try (HarbingerClient client = cluster.connect()) {
             Pusher pusher = ClusterOptions.pusher(client);
             if (single != null) {
-                send(pusher, PushLines.write(List.of(single)));
+                send(pusher, single);
             } else if (file == null || file.toString().equals("-")) {
                 sendAll(pusher, System.in);
             } else {
@@ -89,7 +89,7 @@ final class PushCommand implements Callable<Integer> {
     }
 
     /** Null if the readings are to come as lines. */
-    private @Nullable PushedReading single() {
+    private byte @Nullable [] single() {
         if (id == null && value == null && !outOfService && takenAt == null) {
             return null;
         }
@@ -97,7 +97,11 @@ final class PushCommand implements Callable<Integer> {
             throw new IllegalArgumentException("give a file, or --id with either --value or --out-of-service");
         }
         long millis = takenAt == null ? System.currentTimeMillis() : takenAt.toEpochMilli();
-        return value == null ? PushedReading.outOfService(id, millis) : PushedReading.of(id, value, millis);
+        if (value != null && !Double.isFinite(value)) {
+            return PushLines.writeFailed(id, value, millis);
+        }
+        return PushLines.write(
+                List.of(value == null ? PushedReading.outOfService(id, millis) : PushedReading.of(id, value, millis)));
     }
 
     /** Sends the whole lines that have come so far, without waiting for more, so that it can follow a pipe. */

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Matcher;
@@ -356,7 +357,9 @@ class ApiTest {
     void aLineThatGivesNoValueLeavesItsSensorUnchecked() throws Exception {
         ok("PUT", "/v1/sensors/weir", "{'kind':'river-gauge','lat':11,'lon':11,'reads_per_hour':0}");
         Instant time = Instant.now().minusSeconds(60);
-        for (String said : List.of("'unknown':true", "'value':null", "'value':'NaN'", "'vlaue':1", "'value':9999")) {
+        Stream<String> values = Stream.of("null", "'NaN'", "9999", "NaN", "-Infinity", "nan", "", "0,4", "1,'value':2");
+        for (String said : Stream.concat(Stream.of("'unknown':true", "'vlaue':1"), values.map("'value':"::concat))
+                .toList()) {
             String line = "{'id':'weir',%s,'taken_at':'%s'}";
             time = time.plusSeconds(4);
             ok("POST", "/v1/readings", line.formatted("'value':2", time));
@@ -372,6 +375,12 @@ class ApiTest {
                     .as(said)
                     .isEqualTo("no-evidence");
         }
+        String rows = "[{'id':'weir','value':2,'taken_at':'%s'},{'id':'weir','value':NaN,'taken_at':'%s'}]";
+        JsonNode report = ok("POST", "/v1/readings", rows.formatted(time.plusSeconds(4), time.plusSeconds(6)));
+        assertThat(report.at("/refused/0/id").asString()).isEqualTo("weir");
+        assertThat(report.at("/refused/0/detail").asString()).contains("NaN").doesNotContain("enable");
+        assertThat(ok("GET", "/v1/sensors/weir/estimate", "").path("doubt").asString())
+                .isEqualTo("no-evidence");
         ok("DELETE", "/v1/sensors/weir", "");
     }
 

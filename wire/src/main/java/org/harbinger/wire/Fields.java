@@ -48,8 +48,15 @@ public final class Fields {
             Refusal.require(node.isObject(), "body", "must be a JSON object");
             return new Fields(node);
         } catch (JacksonException e) {
-            throw Refusal.invalid("body", "is not valid JSON: " + e.getOriginalMessage());
+            throw notJson(e);
         }
+    }
+
+    /** It leaves out the parser's advice on its own settings, which no user can follow. */
+    public static Refusal notJson(JacksonException flaw) {
+        return Refusal.invalid(
+                "body",
+                "is not valid JSON: " + String.valueOf(flaw.getOriginalMessage()).replaceFirst(": enable `.*", ""));
     }
 
     /** Reads a parameter that holds a JSON object, each of whose members is a text or a list of texts. */

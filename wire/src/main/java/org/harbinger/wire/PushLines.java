@@ -3,6 +3,7 @@ package org.harbinger.wire;
 import java.io.ByteArrayOutputStream;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.BiFunction;
 import org.harbinger.api.PushedReading;
 import org.harbinger.api.Refusal;
 import tools.jackson.core.JsonGenerator;
@@ -43,10 +44,16 @@ public final class PushLines {
     /** What is left of a line that {@link #read} refuses. Throws a {@link Refusal} if it has no usable id or time either. */
     public static PushedReading readAsUnknown(Fields fields) {
         PushedReading unknown = PushedReading.unknown(fields.id("id"), fields.timeMillis("taken_at"));
+        PushedReading spanned = withIfUsable(unknown, fields, "taken_until", PushedReading::takenUntil);
+        return withIfUsable(spanned, fields, "as_of", PushedReading::asOf);
+    }
+
+    private static PushedReading withIfUsable(
+            PushedReading reading, Fields fields, String time, BiFunction<PushedReading, Long, PushedReading> with) {
         try {
-            return fields.has("as_of") ? unknown.asOf(fields.timeMillis("as_of")) : unknown;
+            return fields.has(time) ? with.apply(reading, fields.timeMillis(time)) : reading;
         } catch (Refusal ignored) {
-            return unknown;
+            return reading;
         }
     }
 
@@ -71,6 +78,15 @@ public final class PushLines {
         return fields.has("state")
                 ? new PushedReading(fields.id("id"), fields.flag("state", false) ? 1 : 0, takenAtMillis, true)
                 : PushedReading.of(fields.id("id"), fields.number("value"), takenAtMillis);
+    }
+
+    /** A line for a measurement that gave NaN or an infinity. It is refused, and leaves its sensor in doubt. */
+    public static byte[] writeFailed(String id, double value, long takenAtMillis) {
+        return Json.MAPPER.writeValueAsBytes(Json.MAPPER
+                .createObjectNode()
+                .put("id", id)
+                .put("value", Double.toString(value))
+                .put("taken_at", Instant.ofEpochMilli(takenAtMillis).toString()));
     }
 
     public static byte[] write(List<PushedReading> readings) {

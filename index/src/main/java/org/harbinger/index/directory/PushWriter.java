@@ -168,8 +168,8 @@ final class PushWriter {
             return new Offer(pushOf(reading, sender, nowMillis), reading.isBoolean());
         }
         if (reading.takenAtMillis() <= nowMillis + EvidenceAge.SKEW_MILLIS) {
-            return new Offer(
-                    pushOf(PushedReading.unknown(reading.id(), reading.takenAtMillis()), sender, nowMillis), false);
+            PushedReading unknown = PushedReading.unknown(reading.id(), reading.takenAtMillis());
+            return new Offer(pushOf(unknown.takenUntil(reading.takenUntilMillis()), sender, nowMillis), false);
         }
         Push.Builder push = pushOf(reading, sender, nowMillis).toBuilder()
                 .setMisdated(true)

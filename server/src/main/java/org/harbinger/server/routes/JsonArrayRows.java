@@ -3,6 +3,7 @@ package org.harbinger.server.routes;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.harbinger.api.Refusal;
+import org.harbinger.wire.Fields;
 import org.harbinger.wire.Json;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -11,10 +12,13 @@ import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.TokenStreamFactory;
 import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.json.JsonReadFeature;
 
 /** Finds the rows of a bulk request that is one JSON array. Generated clients send that, since they cannot write JSON Lines. */
 final class JsonArrayRows {
     private static final JsonFactory FACTORY = JsonFactory.builder()
+            // A row with NaN is refused alone, when it is read.
+            .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
             .disable(TokenStreamFactory.Feature.CHARSET_DETECTION)
             .streamReadConstraints(StreamReadConstraints.builder()
                     .maxNestingDepth(Json.MAX_DEPTH + 1)
@@ -62,7 +66,7 @@ final class JsonArrayRows {
             }
             Refusal.require(parser.nextToken() == null, "body", "must be one JSON array, or one object on each line");
         } catch (JacksonException e) {
-            throw Refusal.invalid("body", "is not valid JSON: " + e.getOriginalMessage());
+            throw Fields.notJson(e);
         }
     }
 }

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -15,6 +16,7 @@ import org.harbinger.index.directory.Registry;
 import org.harbinger.server.http.Reply;
 import org.harbinger.server.http.Request;
 import org.harbinger.wire.BulkReport;
+import org.harbinger.wire.BrokenLines;
 import org.harbinger.wire.Fields;
 import org.jspecify.annotations.Nullable;
 
@@ -40,18 +42,27 @@ final class JsonLines<T> {
 
     private final byte[] body;
     private final Function<Fields, T> reader;
+    private final @Nullable BiFunction<Fields, Refusal, T> brokenReader;
     // By row.
     private final IntArrayList starts = new IntArrayList();
     private final IntArrayList ends = new IntArrayList();
     private final IntArrayList lines = new IntArrayList();
 
-    private JsonLines(byte[] body, Function<Fields, T> reader) {
+    private JsonLines(
+            byte[] body, Function<Fields, T> reader, @Nullable BiFunction<Fields, Refusal, T> brokenReader) {
+        this.brokenReader = brokenReader;
         this.body = body;
         this.reader = reader;
     }
 
     static <T> JsonLines<T> parse(byte[] body, Function<Fields, T> reader) {
-        JsonLines<T> parsed = new JsonLines<>(body, reader);
+        return parse(body, reader, null);
+    }
+
+    /** @param brokenReader takes the {@linkplain BrokenLines id and times} of a line that is not JSON, and what is wrong with it */
+    static <T> JsonLines<T> parse(
+            byte[] body, Function<Fields, T> reader, @Nullable BiFunction<Fields, Refusal, T> brokenReader) {
+        JsonLines<T> parsed = new JsonLines<>(body, reader, brokenReader);
         if (JsonArrayRows.isArray(body)) {
             JsonArrayRows.scan(body, parsed::note);
             return parsed;
@@ -108,9 +119,27 @@ final class JsonLines<T> {
     }
 
     private T read(int row) {
-        Fields fields = fieldsOf(row);
+        Fields fields;
+        try {
+            fields = fieldsOf(row);
+        } catch (Refusal flaw) {
+            Fields left = leftOf(row, flaw);
+            return Objects.requireNonNull(brokenReader).apply(left, flaw);
+        }
         var _ = fields.id("id");
         return reader.apply(fields);
+    }
+
+    /** Throws the flaw unless something is left of the row, and there is a reader for that. */
+    private Fields leftOf(int row, Refusal flaw) {
+        if (brokenReader == null || ends.getInt(row) - starts.getInt(row) > MAX_LINE_BYTES) {
+            throw flaw;
+        }
+        try {
+            return BrokenLines.idAndTimes(body, starts.getInt(row), ends.getInt(row));
+        } catch (Refusal _) {
+            throw flaw;
+        }
     }
 
     private Fields fieldsOf(int row) {
@@ -122,7 +151,11 @@ final class JsonLines<T> {
 
     private @Nullable String idOf(int row) {
         try {
-            return fieldsOf(row).id("id");
+            try {
+                return fieldsOf(row).id("id");
+            } catch (Refusal flaw) {
+                return leftOf(row, flaw).id("id");
+            }
         } catch (Refusal _) {
             return null;
         }

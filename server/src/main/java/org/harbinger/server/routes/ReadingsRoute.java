@@ -56,7 +56,7 @@ public final class ReadingsRoute {
 
     /** A batch cannot be taken out of the shards' queues. So it is awaited, and stays charged to its caller, even if the client leaves. */
     private static Reply push(IndexNode node, Request request, String gateway) {
-        return JsonLines.parse(request.body(), ReadingsRoute::read).writeTo(request, batch -> {
+        return JsonLines.parse(request.body(), ReadingsRoute::read, ReadingsRoute::readFlawed).writeTo(request, batch -> {
             List<PushedReading> readings = batch.stream().map(Line::reading).toList();
             return CompletableFuture.completedFuture(withFlaws(
                     node.registry()
@@ -66,16 +66,20 @@ public final class ReadingsRoute {
         });
     }
 
-    /** A flawed line that has an id and a time still shows that its sensor has said something newer. */
     private static Line read(Fields fields) {
         try {
             return new Line(PushLines.read(fields), null);
         } catch (Refusal flaw) {
-            try {
-                return new Line(PushLines.readAsUnknown(fields), flaw);
-            } catch (Refusal _) {
-                throw flaw;
-            }
+            return readFlawed(fields, flaw);
+        }
+    }
+
+    /** A flawed line that has an id and a time still shows that its sensor has said something newer. */
+    private static Line readFlawed(Fields fields, Refusal flaw) {
+        try {
+            return new Line(PushLines.readAsUnknown(fields), flaw);
+        } catch (Refusal _) {
+            throw flaw;
         }
     }
 
