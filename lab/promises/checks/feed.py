@@ -59,22 +59,19 @@ def _catch_ups(pages: list[Event]) -> list[float]:
 
 
 def check_pushes(history: History, verdict: Verdict) -> None:
-    """One client sends these, each after the last has ended. A sensor's later readings have higher values."""
+    """Whatever the order of their arrival. Each of a sensor's readings has a value of its own."""
     pages = history.of("feed")
     fed = {(id, value) for page in pages for id, _, value, _ in page["lines"]}
     gaps, catch_ups = _gaps(pages), _catch_ups(pages)
-    highest: dict[str, float] = {}
     for push in history.of("push", via="http"):
         due = bisect.bisect_right(catch_ups, push["t1"] + WAITING_MS)
         for id, value, taken in push["readings"]:
-            if value > highest.get(id, 0):
-                highest[id] = value
-                if (
-                    is_acknowledged(push)
-                    and due < len(catch_ups)
-                    and not any(taken <= gap <= catch_ups[due] for gap in gaps)
-                ):
-                    verdict.expect("P180", "the feed has every acknowledged push", (id, value) in fed, id, value, push)
+            if (
+                is_acknowledged(push)
+                and due < len(catch_ups)
+                and not any(taken <= gap <= catch_ups[due] for gap in gaps)
+            ):
+                verdict.expect("P180", "the feed has every acknowledged push", (id, value) in fed, id, value, push)
 
 
 def check_second_reader(history: History, verdict: Verdict) -> None:

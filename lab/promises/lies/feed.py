@@ -36,7 +36,7 @@ def invent(patient: Patient) -> None:
 @lie("P180", "the feed has every acknowledged push")
 def drop_a_push(patient: Patient) -> None:
     push = patient.event("push", lambda push: calm(patient, push), via="http", status=200)
-    push["readings"].append([fleet.PUSHED[0], 10**6, push["t0"]])
+    push["readings"].append([fleet.PUSHED[0], -1, push["t0"]])  # It is lower than all, as a late one is.
 
 
 @lie("P181", "a reader that starts at the end meets no gap", "it gets every line that the first reader got")

@@ -18,13 +18,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.harbinger.api.Area;
 import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Kind;
@@ -376,7 +376,8 @@ class ApiTest {
                     .isEqualTo("no-evidence");
         }
         String rows = "[{'id':'weir','value':2,'taken_at':'%s'},{'id':'weir','value':NaN,'taken_at':'%s'}]";
-        JsonNode report = ok("POST", "/v1/readings", rows.formatted(time.plusSeconds(4), time.plusSeconds(6)));
+        JsonNode report =
+                call(200, "POST", "/v1/readings", rows.formatted(time.plusSeconds(4), time.plusSeconds(6)), operator());
         assertThat(report.at("/refused/0/id").asString()).isEqualTo("weir");
         assertThat(report.at("/refused/0/detail").asString()).contains("NaN").doesNotContain("enable");
         assertThat(ok("GET", "/v1/sensors/weir/estimate", "").path("doubt").asString())

@@ -56,7 +56,8 @@ public final class Fields {
     public static Refusal notJson(JacksonException flaw) {
         return Refusal.invalid(
                 "body",
-                "is not valid JSON: " + String.valueOf(flaw.getOriginalMessage()).replaceFirst(": enable `.*", ""));
+                "is not valid JSON: "
+                        + String.valueOf(flaw.getOriginalMessage()).replaceFirst(": enable `.*", ""));
     }
 
     /** Reads a parameter that holds a JSON object, each of whose members is a text or a list of texts. */

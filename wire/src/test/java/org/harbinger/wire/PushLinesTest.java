@@ -13,7 +13,8 @@ import org.junit.jupiter.api.Test;
 class PushLinesTest {
     private static final String TIMES =
             "\"taken_at\":\"2027-01-04T08:00:00Z\",\"taken_until\":\"2027-01-04T08:00:04Z\"";
-    private static final long TAKEN_MILLIS = Instant.parse("2027-01-04T08:00:00Z").toEpochMilli();
+    private static final long TAKEN_MILLIS =
+            Instant.parse("2027-01-04T08:00:00Z").toEpochMilli();
 
     @Test
     void aFlawedLineKeepsItsSpan() {

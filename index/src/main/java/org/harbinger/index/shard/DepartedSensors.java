@@ -18,7 +18,13 @@ final class DepartedSensors {
     private final SequencedMap<String, Registration> byId = new LinkedHashMap<>();
     private int bytes;
 
-    void keep(Registration left) {
+    void keep(Registration whole) {
+        // A recovery is a gap in the feed, so one sensor's recent pushes are not worth the room of a hundred sensors.
+        Registration left = whole.getCarried().hasRecentPushes()
+                ? whole.toBuilder()
+                        .setCarried(whole.getCarried().toBuilder().clearRecentPushes())
+                        .build()
+                : whole;
         forget(left.getId());
         byId.put(left.getId(), left);
         bytes += left.getSerializedSize();

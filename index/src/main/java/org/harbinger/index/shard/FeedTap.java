@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each thing that a sensor says gives one line. A reading gets its line when it gets its number. Whatever will never have a number gets
  * a line without one: a closure, an unusable or disputed value, one that comes late, and a waiting push that something replaces.
+ * From cluster version 11, {@link PushMemory} says which pushes are owed a line, so one that no other rule gives a line still gets it.
  *
  * <p>Replicas must agree on all of this, so a change needs a new cluster version. For the group's loop.
  */
@@ -37,6 +38,7 @@ final class FeedTap {
     private double waitingValue;
 
     private long waitingMillis;
+    private boolean hasWaitingHadALine;
 
     /** What the sensor has said in this change, until that has its line. */
     private @Nullable Observation said;
@@ -47,6 +49,14 @@ final class FeedTap {
     private double doubtfulValue;
 
     private long doubtfulMillis;
+
+    /** The line of this change's push, unless it gets a better one. */
+    private @Nullable Owed owed;
+
+    private boolean isNumbered;
+    private boolean bringsBack;
+
+    private record Owed(long takenMillis, double value, boolean isLate) {}
 
     FeedTap(ShardState state) {
         this.state = state;
@@ -90,6 +100,10 @@ final class FeedTap {
         }
         slot = changedSlot;
         said = null;
+        owed = null;
+        isNumbered = false;
+        bringsBack = false;
+        hasWaitingHadALine = state.pushNumbers.hasWaitingHadALine(slot);
         doubtfulValue = Double.NaN;
         doubtfulMillis = 0;
         statedStatus = status();
@@ -114,6 +128,24 @@ final class FeedTap {
         doubtfulMillis = takenMillis;
     }
 
+    /** The change has taken a push that is no repeat, and so must give it a line. {@code value} is NaN if it has none. */
+    void pushed(long takenMillis, double value, boolean isLate) {
+        owed = isNumbered ? null : new Owed(takenMillis, value, isLate);
+    }
+
+    /** The change has taken a push that has had its line. Unless that is the newest anew, as a correction is, only a new status is news. */
+    void pushedAgain() {
+        if (said == null || order != Order.LATER) {
+            said = null;
+            doubtedBy(Double.NaN, 0);
+        }
+    }
+
+    /** A repeat is about to bring back a reading that had been dropped. */
+    void bringsBack() {
+        bringsBack = true;
+    }
+
     /** The sensor's reading has just been given a number. */
     void numbered() {
         if (depth == 0) {
@@ -122,14 +154,17 @@ final class FeedTap {
         SensorTable table = state.table;
         double value = table.value(slot);
         long takenMillis = table.takenAtMillis(slot);
+        boolean repeats = bringsBack;
         if (said == null && takenMillis == waitingMillis) {
+            repeats |= hasWaitingHadALine;
             waitingValue = Double.NaN;
         }
         settleWaiting();
-        boolean late = said == null ? status() == Status.OUT_OF_SERVICE : order == Order.EARLIER;
+        boolean late = repeats || (said == null ? status() == Status.OUT_OF_SERVICE : order == Order.EARLIER);
         boolean corrects = takenMillis == shownMillis && value != shownValue;
         add(table.seq(slot), takenMillis, value, said == null ? Source.PUSH : sourceOf(said), late, corrects);
         said = null;
+        isNumbered = true;
         noteShown();
     }
 
@@ -159,6 +194,8 @@ final class FeedTap {
                     sourceOf(seen),
                     order == Order.EARLIER,
                     false);
+        } else if (owed != null) {
+            add(0, owed.takenMillis, owed.value, source, owed.isLate && status() == statedStatus, false);
         } else if (status() != statedStatus) {
             add(0, doubtfulMillis != 0 ? doubtfulMillis : heardMillis, doubtfulValue, source, false, false);
         }
@@ -188,8 +225,10 @@ final class FeedTap {
     /** A waiting push that has been replaced will never be numbered. What replaced it has yet to have its line. */
     private void settleWaiting() {
         if (!Double.isNaN(waitingValue) && !stillWaits()) {
-            write(new Said(
-                    0, waitingMillis, Precision.asWritten(waitingValue), Source.PUSH, statedStatus, false, false));
+            if (!hasWaitingHadALine) {
+                write(new Said(
+                        0, waitingMillis, Precision.asWritten(waitingValue), Source.PUSH, statedStatus, false, false));
+            }
             waitingValue = Double.NaN;
         }
     }

@@ -8,7 +8,7 @@ import org.harbinger.index.feed.FeedLog;
 /** The heap that a shard's state takes, or will once its sensors are read and asked about. Each figure is rounded up. */
 final class Footprint {
     /** Its columns, its model and the planner's notes. */
-    private static final long SLOT_BYTES = 408;
+    private static final long SLOT_BYTES = 424;
 
     private static final long ARM_BYTES = 110;
     private static final long DEPARTURE_BYTES = 64;
@@ -28,6 +28,8 @@ final class Footprint {
                 + (table.slots() - table.size()) * DEPARTURE_BYTES
                 + table.outOfServiceTimes() * INTERVAL_BYTES
                 + (feed == null ? 0 : feed.heapBytes())
+                + state.latestPushes.heapBytes()
+                + state.recentPushes.heapBytes()
                 + state.fences.heapBytes()
                 + state.locationEpochs.heapBytes()
                 + state.partings.heapBytes()

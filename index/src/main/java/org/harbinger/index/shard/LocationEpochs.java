@@ -65,6 +65,7 @@ public final class LocationEpochs {
                 left.getPushedBuilder()
                         .setLastMs(carried.getPushed().getLastMs())
                         .setAsOfMs(carried.getPushed().getAsOfMs())
+                        .addAllLatest(carried.getPushed().getLatestList())
                         .setUntilMs(carried.getPushed().getUntilMs())
                         .setSecondTaken(carried.getPushed().getSecondTaken());
             }

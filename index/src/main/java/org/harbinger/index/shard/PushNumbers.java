@@ -19,16 +19,21 @@ public final class PushNumbers {
     /** The slots with {@link SensorTable#PUSH_WAITING}, so that the leader need not scan for them. */
     private final BitSet waiting;
 
+    /** Those of them whose value is a repeat that has had its line in the feed. Empty before cluster version 11. */
+    private final BitSet repeated;
+
     private final Int2ObjectMap<LastReport> reports;
 
     PushNumbers(SensorTable table, int expectedSlots) {
-        this(table, new NarrowColumn(expectedSlots), new BitSet(), new Int2ObjectOpenHashMap<>());
+        this(table, new NarrowColumn(expectedSlots), new BitSet(), new BitSet(), new Int2ObjectOpenHashMap<>());
     }
 
-    private PushNumbers(SensorTable table, NarrowColumn taken, BitSet waiting, Int2ObjectMap<LastReport> reports) {
+    private PushNumbers(
+            SensorTable table, NarrowColumn taken, BitSet waiting, BitSet repeated, Int2ObjectMap<LastReport> reports) {
         this.table = table;
         this.taken = taken;
         this.waiting = waiting;
+        this.repeated = repeated;
         this.reports = reports;
     }
 
@@ -46,10 +51,20 @@ public final class PushNumbers {
     }
 
     public void setWaiting(int slot, boolean waits) {
+        repeated.clear(slot);
         if (waits != waiting.get(slot)) {
             waiting.set(slot, waits);
             table.setFlag(slot, SensorTable.PUSH_WAITING, waits);
         }
+    }
+
+    boolean hasWaitingHadALine(int slot) {
+        return repeated.get(slot);
+    }
+
+    /** It holds until the wait ends, or another value begins to wait. */
+    void noteWaitingHasHadALine(int slot) {
+        repeated.set(slot, isWaiting(slot));
     }
 
     IntStream waitingSlots() {
@@ -71,6 +86,11 @@ public final class PushNumbers {
 
     /** A copy to read from, which later changes to this do not touch. */
     PushNumbers copy() {
-        return new PushNumbers(table, taken.copy(), (BitSet) waiting.clone(), new Int2ObjectOpenHashMap<>(reports));
+        return new PushNumbers(
+                table,
+                taken.copy(),
+                (BitSet) waiting.clone(),
+                (BitSet) repeated.clone(),
+                new Int2ObjectOpenHashMap<>(reports));
     }
 }

@@ -127,7 +127,7 @@ public final class ReadingOrder {
     }
 
     private static Order compare(ShardState state, int slot, Observation seen, NewestObservation known) {
-        if (followsInItsChannel(seen, known)) {
+        if (followsInItsChannel(seen, known) && !mayBeTheSameSample(state, seen, known)) {
             return Order.LATER;
         }
         if (precedes(known.when(), seen.when())) {
@@ -141,6 +141,14 @@ public final class ReadingOrder {
                     : Order.EARLIER;
         }
         return known.says(seen.value()) ? Order.ALIKE : Order.DISPUTED;
+    }
+
+    /** A stored sample is dated by its age, so its date varies with the delay of each read that brings it. */
+    private static boolean mayBeTheSameSample(ShardState state, Observation seen, NewestObservation known) {
+        return state.uses(ClusterVersion.RELEASE_0_6)
+                && seen.source() == Source.STORED
+                && known.says(seen.value())
+                && !precedes(known.when(), seen.when());
     }
 
     /** A device may store the sample that it pushes with more or fewer decimals. One is the least, so counts never pass for copies. */
@@ -277,9 +285,13 @@ public final class ReadingOrder {
 
     /** Whether a value that has been admitted belongs at the end of the sensor's model. */
     public static boolean isNews(ShardState state, int slot, Observation seen, Order order) {
+        // Alike samples may overlap in a chain, so the model still takes one that is too late to be its last again.
+        long leastGainMillis = seen.source() == Source.STORED && state.uses(ClusterVersion.RELEASE_0_6)
+                ? Observation.SLOWEST_RADIO_MILLIS
+                : 0;
         return order == Order.LATER
                 || (order == Order.ALIKE
-                        && (seen.dateMillis() > state.contents.forecaster().lastReadMillis(slot)
+                        && (seen.dateMillis() > state.contents.forecaster().lastReadMillis(slot) + leastGainMillis
                                 || state.table.has(slot, SensorTable.OUTDATED)));
     }
 

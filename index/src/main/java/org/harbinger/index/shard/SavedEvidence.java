@@ -32,7 +32,8 @@ public record SavedEvidence(Kind kind, Carried here, Carried saved, long nowMill
         if (!here.getPushed().equals(Pushed.getDefaultInstance())
                 || !saved.getPushed().equals(Pushed.getDefaultInstance())) {
             joined.setPushed(pushed().setNumbers(joined.getPushed().getNumbers())
-                    .setWaiting(kept.getPushed().getWaiting()));
+                    .setWaiting(kept.getPushed().getWaiting())
+                    .setWaitingHasHadALine(kept.getPushed().getWaitingHasHadALine()));
         }
         if (other.hasNewest() && !other.getNewest().equals(kept.getNewest()) && !follows(kept, other)) {
             NewestObservation either = kept.hasNewest() ? newestOf(kept).or(newestOf(other)) : newestOf(other);
@@ -114,6 +115,9 @@ public record SavedEvidence(Kind kind, Carried here, Carried saved, long nowMill
                 .setLastSeq(here.getLastSeq())
                 .setMisses(Math.max(here.getMisses(), saved.getMisses()))
                 .setModelVersion(Math.max(here.getModelVersion(), saved.getModelVersion()));
+        if (here.hasRecentPushes()) {
+            joined.setRecentPushes(here.getRecentPushes());
+        }
         joined.setStay((here.getStay().hasStart() ? here.getStay() : saved.getStay())
                 .toBuilder().setSinceMs(LocationEpochs.sinceMillis(here)));
         if (isBlank(saved) && !here.getModel().isEmpty()) {
@@ -154,6 +158,7 @@ public record SavedEvidence(Kind kind, Carried here, Carried saved, long nowMill
         Pushed later = (savedIsLater ? saved : here).getPushed();
         Pushed earlier = (savedIsLater ? here : saved).getPushed();
         Pushed.Builder joined = later.toBuilder().setUntilMs(Math.max(later.getUntilMs(), earlier.getUntilMs()));
+        joined.clearLatest().addAllLatest(LatestPushes.union(later.getLatestList(), earlier.getLatestList()));
         long asOfMillis = Math.abs(earlier.getAsOfMs());
         if (Restatements.isStated(asOfMillis) && asOfMillis > Math.abs(later.getAsOfMs())) {
             joined.setAsOfMs(later.getAsOfMs() > 0 ? asOfMillis : -asOfMillis);

@@ -8,6 +8,7 @@ import org.harbinger.core.table.TimeInterval;
 import org.harbinger.core.table.UplinkSchedules;
 import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.Interval;
+import org.harbinger.index.shard.wire.LatestPush;
 import org.harbinger.index.shard.wire.Pushed;
 import org.harbinger.index.shard.wire.SavedOrder;
 
@@ -76,6 +77,7 @@ public final class SavedOrders {
                         && isSound(saved.getOutOfServiceAt())
                         && isDate(pushed.getLastMs())
                         && isDate(pushed.getAsOfMs())
+                        && pushed.getLatestList().stream().allMatch(SavedOrders::isSound)
                         && UplinkSchedules.isPossible(pushed.getPeriodMs(), pushed.getTrust()),
                 "order",
                 "is damaged");
@@ -104,6 +106,10 @@ public final class SavedOrders {
     private static boolean isSound(Interval interval) {
         return !interval.hasEarliestMs()
                 || (isDate(interval.getEarliestMs()) && interval.getEarliestMs() <= interval.getLatestMs());
+    }
+
+    private static boolean isSound(LatestPush push) {
+        return isDate(push.getTakenAtMs()) && push.getSpanMs() >= 0 && isDate(push.getSpanMs());
     }
 
     private static boolean isDate(long millis) {

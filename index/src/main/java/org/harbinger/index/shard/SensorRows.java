@@ -17,6 +17,7 @@ import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.Interval;
 import org.harbinger.index.shard.wire.LastReading;
 import org.harbinger.index.shard.wire.LastReport;
+import org.harbinger.index.shard.wire.LatestPush;
 import org.harbinger.index.shard.wire.OpenCharge;
 import org.harbinger.index.shard.wire.Registration;
 import org.harbinger.index.shard.wire.StoredSensor;
@@ -34,6 +35,8 @@ public record SensorRows(
         LocationEpochs locationEpochs,
         PushNumbers pushNumbers,
         UplinkSchedules uplinks,
+        LatestPushes latestPushes,
+        RecentPushes recentPushes,
         NewestColumn newest,
         IntFunction<byte[]> models) {
 
@@ -89,13 +92,17 @@ public record SensorRows(
             carried.setOutOfServiceAt(stored(outOfService));
         }
         Schedule schedule = uplinks.get(slot);
+        List<LatestPush> latest = latestPushes.stored(slot);
         if (schedule.lastMillis() != 0
+                || !latest.isEmpty()
                 || schedule.asOfMillis() != 0
                 || pushNumbers.taken(slot) != 0
                 || pushNumbers.isWaiting(slot)) {
             carried.getPushedBuilder()
                     .setNumbers(pushNumbers.taken(slot))
                     .setWaiting(pushNumbers.isWaiting(slot))
+                    .setWaitingHasHadALine(pushNumbers.hasWaitingHadALine(slot))
+                    .addAllLatest(latest)
                     .setLastMs(schedule.lastMillis())
                     .setPeriodMs(schedule.periodMillis())
                     .setTrust(schedule.trust())
@@ -119,6 +126,9 @@ public record SensorRows(
         OldRules.saveArms(table, arms, slot, carried);
         if (withModel) {
             carried.setModel(UnsafeByteOperations.unsafeWrap(models.apply(slot)));
+        }
+        if (withModel && recentPushes.has(slot)) {
+            carried.setRecentPushes(recentPushes.stored(slot));
         }
         return row.setCarried(carried);
     }

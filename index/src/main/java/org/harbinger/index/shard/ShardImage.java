@@ -169,7 +169,7 @@ public record ShardImage(StateHeader header, List<StoredSensor> rows, Collection
         ShardState state = new ShardState(header, random, nowNanos);
         fences.forEach(fence -> state.fences.put(fence.getId(), fence));
         for (StoredSensor row : rows) {
-            int slot = state.install(
+            int slot = state.installAsItWas(
                     OldRules.registrationOf(row), row.getPlacedChange(), Math.max(0, row.getSentTickMs()));
             if (row.getRemovedChange() != 0) {
                 state.retire(slot, row.getRemovedChange());

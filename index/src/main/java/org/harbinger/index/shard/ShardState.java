@@ -3,6 +3,7 @@ package org.harbinger.index.shard;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
@@ -34,6 +35,7 @@ import org.harbinger.index.shard.wire.KindSpec;
 import org.harbinger.index.shard.wire.LastReading;
 import org.harbinger.index.shard.wire.OpenCharge;
 import org.harbinger.index.shard.wire.Pushed;
+import org.harbinger.index.shard.wire.RecentPushList;
 import org.harbinger.index.shard.wire.Registration;
 import org.harbinger.index.shard.wire.ShardInfo;
 import org.harbinger.index.shard.wire.ShardTime;
@@ -68,6 +70,8 @@ public final class ShardState {
 
     public final PushNumbers pushNumbers;
     public final UplinkSchedules uplinks;
+    final LatestPushes latestPushes;
+    final RecentPushes recentPushes = new RecentPushes();
     /** Empty without {@link #saferRules}. */
     public final NewestColumn newest;
 
@@ -107,6 +111,7 @@ public final class ShardState {
         readCaps = new NarrowColumn(header.getRows());
         pushNumbers = new PushNumbers(table, header.getRows());
         uplinks = new UplinkSchedules(header.getRows());
+        latestPushes = new LatestPushes(header.getRows());
         newest = new NewestColumn(header.getRows());
         Forecaster forecaster = new Forecaster(kind, table);
         SilenceOdds silence = new SilenceOdds(table, uplinks, forecaster);
@@ -305,6 +310,27 @@ public final class ShardState {
 
     /** Gives a sensor a slot, with all that it carries but its ledger, and returns the slot. */
     int install(Registration row, long placedChange, long sentTickMillis) {
+        int slot = load(row, placedChange, sentTickMillis);
+        RecentPushList recent = uses(ClusterVersion.RELEASE_0_6)
+                ? row.getCarried().getRecentPushes()
+                : RecentPushList.getDefaultInstance();
+        recentPushes.install(slot, recent, true);
+        // Those of a merge were counted by its donor, and must not end a generation of the pushes here.
+        if (isWritable(table.cell(slot))) {
+            time = recentPushes.count(
+                    time, recent.getValuesCount(), Math.max(time.getWallMs(), time.getRecentSinceMs()));
+        }
+        return slot;
+    }
+
+    /** The same, for a row of this shard's own image. */
+    int installAsItWas(Registration row, long placedChange, long sentTickMillis) {
+        int slot = load(row, placedChange, sentTickMillis);
+        recentPushes.install(slot, row.getCarried().getRecentPushes(), false);
+        return slot;
+    }
+
+    private int load(Registration row, long placedChange, long sentTickMillis) {
         int slot = table.add(sensorOf(row), row.getVersion(), placedChange);
         Carried carried = row.getCarried();
         boolean sameKind = carried.getKind().equals(kindSpec.getName());
@@ -355,6 +381,10 @@ public final class ShardState {
         }
         pushNumbers.setWaiting(
                 slot, sameKind && pushed.getWaiting() && !carried.getModel().isEmpty());
+        if (pushed.getWaitingHasHadALine() && uses(ClusterVersion.RELEASE_0_6)) {
+            pushNumbers.noteWaitingHasHadALine(slot);
+        }
+        latestPushes.set(slot, uses(ClusterVersion.RELEASE_0_6) ? pushed.getLatestList() : List.of());
         pushNumbers.setLastReport(slot, sameKind && pushed.hasReport() ? pushed.getReport() : null);
         uplinks.set(
                 slot,
@@ -492,6 +522,8 @@ public final class ShardState {
                 locationEpochs,
                 pushNumbers,
                 uplinks,
+                latestPushes,
+                recentPushes,
                 newest,
                 contents.forecaster()::exportModel);
     }
@@ -510,6 +542,8 @@ public final class ShardState {
                 locationEpochs.copy(),
                 pushNumbers.copy(),
                 uplinks.copy(),
+                latestPushes.copy(),
+                recentPushes.copy(),
                 newest.copy(),
                 contents.forecaster().captureModels());
     }

@@ -49,15 +49,15 @@ final class UncertainTimes {
             state.feed.admitted(
                     Pushes.observationIn(push, Source.PUSHED, value, nowMillis), ReadingOrder.Order.DISPUTED);
             if (!push.hasSpanMs()) {
-                noteExact(state, slot, push);
+                noteWithoutTaking(state, slot, push);
             }
         }
         ReadingOrder.dispute(state, slot, known);
         return true;
     }
 
-    /** An exact push becomes the sensor's last, so that its repeat is known, and no span that may be earlier ends the doubt. */
-    private static void noteExact(ShardState state, int slot, Push push) {
+    /** A disputed push becomes the sensor's last, so that its repeat is known, and no span that may be earlier ends the doubt. */
+    static void noteWithoutTaking(ShardState state, int slot, Push push) {
         state.uplinks.setLastMillis(slot, push.getTakenAtMs());
         state.uplinks.setSecondTaken(slot, false);
         Restatements.notePlainPush(state, slot);

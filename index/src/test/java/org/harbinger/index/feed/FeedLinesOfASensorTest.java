@@ -19,6 +19,7 @@ class FeedLinesOfASensorTest {
     private final FeedCity city = new FeedCity(cluster, 1);
     private final Sensor dock = city.sensors.getFirst();
     private final FeedCity.Reader reader = city.reader(null);
+    private final long startMillis = cluster.sim.nowMillis();
 
     @Test
     void aReadHasTheNumberAndTimeThatAnswersShow() {
@@ -155,6 +156,66 @@ class FeedLinesOfASensorTest {
         cluster.demand(dock);
 
         assertThat(lines()).startsWith("1 6 stored ok").endsWith("- - read out-of-service");
+    }
+
+    @Test
+    void aStoredSampleThatIsReadAgainHasOneLine() {
+        for (int read = 0; read < 3; read++) {
+            // Its date is a little later each time, as when a read is slower.
+            cluster.reply = Reply.aged(6, 60_000 + (int) (cluster.sim.nowMillis() - startMillis) - 300 * read);
+            cluster.demand(dock);
+            cluster.runSeconds(130);
+        }
+
+        assertThat(lines()).containsExactly("1 6 stored ok");
+    }
+
+    @Test
+    void pushesThatAreListedNewestFirstAreLate() {
+        long at = now();
+        PushedReading[] pushes = {
+            value(4, at - 10), value(20, at - 20), PushedReading.outOfService(dock.id(), at - 30), value(4, at - 40)
+        };
+        push(pushes);
+        push(pushes);
+
+        assertThat(lines()).containsExactly("1 4 push ok", "- 20 push ok late", "- - push ok late", "- 4 push ok late");
+    }
+
+    @Test
+    void aRepeatThatBringsARemovedReadingBackIsLate() {
+        PushedReading peak = value(20, now() - 10);
+        push(peak);
+        cluster.await(cluster.registry().delete(dock.id()));
+        cluster.await(cluster.registry().put(dock));
+        push(peak);
+
+        assertThat(lines()).containsExactly("1 20 push ok", "2 20 push ok late");
+    }
+
+    @Test
+    void soItIsIfItWaitsForARead() {
+        PushedReading peak = value(20, now() - 10);
+        push(peak);
+        cluster.await(cluster.registry().delete(dock.id()));
+        cluster.await(cluster.registry().put(dock));
+        cluster.replyDelay = Duration.ofSeconds(3);
+        cluster.reply = Reply.NONE;
+        var _ = cluster.startSearch("s0", TestCluster.verifying(dock));
+        cluster.runSeconds(1);
+        push(peak);
+        cluster.runSeconds(20);
+
+        assertThat(lines()).containsExactly("1 20 push ok", "3 20 push ok late");
+    }
+
+    @Test
+    void aPushInWholeSecondsHasOneLineThoughAFaultComesBetweenItsTries() {
+        cluster.runSeconds(2);
+        long second = now() / 1_000 * 1_000 - 1_000;
+        push(value(3, second), PushedReading.unknown(dock.id(), second + 400), value(3, second));
+
+        assertThat(lines()).containsExactly("1 3 push ok", "- - push in-doubt");
     }
 
     @Test

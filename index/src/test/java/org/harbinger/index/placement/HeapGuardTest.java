@@ -57,12 +57,13 @@ class HeapGuardTest {
         cluster.await(cluster.registry().put(dock));
         restart(cluster, "s0", HEAP_BYTES / 3);
         cluster.settle();
-        long startMillis = cluster.sim.nowMillis() - 9_000;
+        // No time is in whole seconds, which would put the pushes behind it in doubt.
+        long startMillis = (cluster.sim.nowMillis() - 18_000) | 1;
 
         cluster.await(cluster.registry()
                 .push(
                         IntStream.range(0, 9_000)
-                                .mapToObj(n -> PushedReading.of(dock.id(), n % 20, startMillis + n))
+                                .mapToObj(n -> PushedReading.of(dock.id(), n % 20, startMillis + 2 * n))
                                 .toList(),
                         ""));
         cluster.runSeconds(3);

@@ -63,7 +63,9 @@ class EveryFieldTest {
               debt_ms: 80000000 last_seq: 9 kind: "bike-dock" model_version: 3
               reading { value: 7 seq: 8 taken_at_ms: LATELY }
               stay { since_ms: EARLIER }
-              pushed { as_of_ms: LATELY numbers: 1 last_ms: LATELY lost_messages: 0x01040209 source: 0x80000007 until_ms: LATELY }
+              pushed { as_of_ms: LATELY numbers: 1 last_ms: LATELY lost_messages: 0x01040209 source: 0x80000007 until_ms: LATELY
+                latest { taken_at_ms: LATELY span_ms: 0 value: 7 } }
+              recent_pushes { gaps_ms: [EARLIER, 60000] values: [6, 7] }
             }""");
 
     /** Notes for a shard as it places a sensor, which it does not store. */
@@ -72,7 +74,7 @@ class EveryFieldTest {
 
     /** What cannot be planted: it is from before cluster version 10, or it lasts only while a contact is under way. */
     private static final String PASSING =
-            "reports carried.reporting carried.open_charge carried.pushed.waiting carried.pushed.report";
+            "reports carried.reporting carried.open_charge carried.pushed.waiting carried.pushed.waiting_has_had_a_line carried.recent_pushes.older carried.pushed.report";
 
     private static final List<String> NEVER_FALL = List.of("version", "carried.last_seq");
 
@@ -183,7 +185,7 @@ class EveryFieldTest {
                 cluster,
                 SAID + SCHEDULE
                         + "version carried.model_version carried.stay.visited carried.stay.start carried.stay.nudged_at_ms"
-                        + " carried.pushed.lost_messages carried.pushed.source");
+                        + " carried.pushed.lost_messages carried.pushed.source carried.recent_pushes");
     }
 
     @Test
@@ -200,7 +202,8 @@ class EveryFieldTest {
         backup.restoreInto(next);
 
         // The stay has the date of the last move too.
-        assertChangedAtMost(next, DOUBTED + SCHEDULE + "version carried.model_version carried.moved_at_ms");
+        assertChangedAtMost(
+                next, DOUBTED + SCHEDULE + "version carried.model_version carried.moved_at_ms carried.recent_pushes");
     }
 
     /** The twin only restores. Whatever else the other cluster goes through, before its last restore or after, it must end the same. */

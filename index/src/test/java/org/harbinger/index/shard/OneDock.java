@@ -150,6 +150,11 @@ final class OneDock {
         place(null);
     }
 
+    void setHeartbeat(int seconds) {
+        row.setHeartbeatS(seconds);
+        place(null);
+    }
+
     void moveToAnotherShard(double lat, int capacity) {
         Carried carried = leave();
         row.setLat(lat).setCapacity(capacity);

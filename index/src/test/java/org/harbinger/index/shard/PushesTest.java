@@ -70,10 +70,15 @@ class PushesTest {
 
         assertThat(push(4, -1_000)).isEqualTo(PUSH_FATE_KNOWN);
         assertThat(push(9, -1_001)).isEqualTo(PUSH_FATE_KNOWN);
-        assertThat(push(OUT, -1_001)).isEqualTo(PUSH_FATE_KNOWN);
+        assertThat(push(OUT, -1_002)).isEqualTo(PUSH_FATE_KNOWN);
         assertThat(push(9, -1_000)).isEqualTo(PUSH_FATE_CONTRADICTS);
+        assertThat(push(OUT, -1_001)).isEqualTo(PUSH_FATE_CONTRADICTS);
 
-        assertThat(carried()).isEqualTo(before);
+        assertThat(carried().getRecentPushes().getValuesList()).containsExactly(4f, 9f, Float.NaN);
+        assertThat(carried().toBuilder()
+                        .setRecentPushes(before.getRecentPushes())
+                        .build())
+                .isEqualTo(before);
     }
 
     @Test

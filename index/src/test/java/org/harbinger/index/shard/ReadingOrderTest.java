@@ -438,7 +438,8 @@ class ReadingOrderTest {
 
     @ParameterizedTest
     @CsvSource({"12, 12, false", "NaN, out of service, false", "12, 12, true"})
-    void aRepeatInWholeSecondsDoesNotDisputeWhatFollowedIt(double value, String evidence, boolean afterAWill) {
+    void aTimeInWholeSecondsDisputesTheFinerOnesOfItsSecondAndItsRepeatNoLaterOne(
+            double value, String evidence, boolean afterAWill) {
         long secondMillis = dock.nowMillis / 1_000 * 1_000 + 1_000;
         dock.run(5_000);
 
@@ -449,6 +450,8 @@ class ReadingOrderTest {
             dock.push(0, secondMillis);
             dock.push(3, secondMillis + 200);
             dock.push(value, secondMillis + 400);
+            assertThat(dock.evidence()).isEqualTo(time == 0 ? "unchecked" : evidence);
+            dock.push(value, secondMillis + 1_100);
             assertThat(dock.evidence()).isEqualTo(evidence);
         }
 

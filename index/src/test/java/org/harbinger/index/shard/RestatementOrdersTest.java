@@ -72,15 +72,17 @@ class RestatementOrdersTest {
         assertThat(sure).isGreaterThan(STORIES / 2);
     }
 
-    @Test
-    void aFeedDoesNotTakeBackAFaultFromTheSecondOfItsReport() {
+    /** A report in whole seconds may be the later of the two. */
+    @ParameterizedTest
+    @CsvSource({"0, unchecked", "100, out of service"})
+    void aFeedDoesNotTakeBackAFaultFromTheSecondOfItsReport(long millisOfSecond, String evidence) {
         OneDock dock = new OneDock();
-        long reportedMillis = dock.nowMillis / 1_000 * 1_000 - 5_000;
+        long reportedMillis = dock.nowMillis / 1_000 * 1_000 - 5_000 + millisOfSecond;
         new Line(12, reportedMillis, reportedMillis).sendTo(dock);
         dock.push(OUT, reportedMillis + 800);
         new Line(12, reportedMillis, dock.nowMillis).sendTo(dock);
 
-        assertThat(dock.evidence()).isEqualTo(OneDock.named(OUT));
+        assertThat(dock.evidence()).isEqualTo(evidence);
     }
 
     @ParameterizedTest

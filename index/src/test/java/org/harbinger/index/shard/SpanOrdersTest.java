@@ -21,7 +21,6 @@ import org.harbinger.index.Merges;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.shard.wire.Observe;
 import org.harbinger.index.shard.wire.Push;
-import org.harbinger.knownbugs.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -44,10 +43,6 @@ class SpanOrdersTest {
             return until == EXACT;
         }
 
-        boolean liesInside(Sent other) {
-            return !isExact() && other.from < from && until <= other.until;
-        }
-
         PushedReading of(String id, long startMillis) {
             return PushedReading.of(id, value, startMillis + from).takenUntil(isExact() ? 0 : startMillis + until);
         }
@@ -55,15 +50,7 @@ class SpanOrdersTest {
 
     @Test
     void noSureValueGoesAgainstAPushThatMayBeTheLatest() {
-        sequences(4).stream().filter(order -> !hasASpanInsideAnother(order)).forEach(SpanOrdersTest::assertHonest);
-    }
-
-    @Test
-    @KnownBug(
-            value = "it looks like a repeat: journal/bugs/span-ends-doubt-too-soon.md",
-            failsWith = "may be the latest")
-    void notEvenAgainstASpanInsideAnother() {
-        sequences(3).stream().filter(SpanOrdersTest::hasASpanInsideAnother).forEach(SpanOrdersTest::assertHonest);
+        sequences(4).forEach(SpanOrdersTest::assertHonest);
     }
 
     @Test
@@ -155,10 +142,6 @@ class SpanOrdersTest {
                     .map(OneDock::named)
                     .containsExactly(dock.evidence());
         }
-    }
-
-    private static boolean hasASpanInsideAnother(List<Sent> order) {
-        return order.stream().anyMatch(one -> order.stream().anyMatch(one::liesInside));
     }
 
     private static List<Double> mayBeLatest(List<Sent> sent) {

@@ -11,7 +11,6 @@ import org.harbinger.index.ShardReplicas;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.directory.Registry.BulkResult;
 import org.harbinger.index.directory.Registry.RefusedRow;
-import org.harbinger.knownbugs.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** One request has a second value for the time of a dock's reading, and then a later reading. */
@@ -24,9 +23,6 @@ class RetriedPushTest {
     }
 
     @Test
-    @KnownBug(
-            value = "the second try finds the line merely late: journal/bugs/retried-push-lacks-a-refusal.md",
-            failsWith = "could not find the following elements: .0.")
     void soItIsIfTheLeadersReplyIsLost() {
         assertThat(push(true).refused()).extracting(RefusedRow::index).containsExactly(0);
     }

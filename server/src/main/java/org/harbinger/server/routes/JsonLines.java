@@ -15,8 +15,8 @@ import org.harbinger.api.Refusal;
 import org.harbinger.index.directory.Registry;
 import org.harbinger.server.http.Reply;
 import org.harbinger.server.http.Request;
-import org.harbinger.wire.BulkReport;
 import org.harbinger.wire.BrokenLines;
+import org.harbinger.wire.BulkReport;
 import org.harbinger.wire.Fields;
 import org.jspecify.annotations.Nullable;
 
@@ -48,8 +48,7 @@ final class JsonLines<T> {
     private final IntArrayList ends = new IntArrayList();
     private final IntArrayList lines = new IntArrayList();
 
-    private JsonLines(
-            byte[] body, Function<Fields, T> reader, @Nullable BiFunction<Fields, Refusal, T> brokenReader) {
+    private JsonLines(byte[] body, Function<Fields, T> reader, @Nullable BiFunction<Fields, Refusal, T> brokenReader) {
         this.brokenReader = brokenReader;
         this.body = body;
         this.reader = reader;

@@ -56,14 +56,16 @@ public final class ReadingsRoute {
 
     /** A batch cannot be taken out of the shards' queues. So it is awaited, and stays charged to its caller, even if the client leaves. */
     private static Reply push(IndexNode node, Request request, String gateway) {
-        return JsonLines.parse(request.body(), ReadingsRoute::read, ReadingsRoute::readFlawed).writeTo(request, batch -> {
-            List<PushedReading> readings = batch.stream().map(Line::reading).toList();
-            return CompletableFuture.completedFuture(withFlaws(
-                    node.registry()
-                            .push(readings, gateway, request.headers().get(PushLines.SOURCE_HEADER, ""))
-                            .join(),
-                    batch));
-        });
+        return JsonLines.parse(request.body(), ReadingsRoute::read, ReadingsRoute::readFlawed)
+                .writeTo(request, batch -> {
+                    List<PushedReading> readings =
+                            batch.stream().map(Line::reading).toList();
+                    return CompletableFuture.completedFuture(withFlaws(
+                            node.registry()
+                                    .push(readings, gateway, request.headers().get(PushLines.SOURCE_HEADER, ""))
+                                    .join(),
+                            batch));
+                });
     }
 
     private static Line read(Fields fields) {
