@@ -1,5 +1,6 @@
 package org.harbinger.runtime;
 
+import java.util.Objects;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -19,7 +20,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A {@link Burst} waits its turn. A line that stands without shrinking is an overload (after Nichols and Jacobson,
  * "Controlling queue delay", 2012), and until it has been calm again it takes only what it can start almost at once.
- * A job that has begun is never shed, since its work so far would be lost.
+ *
+ * <p>A line serves one job until it has no step left, so few jobs are half done at a time. A job that turns out to be long moves to
+ * its app's third line, where {@link LongJobs} bounds its whole time. Only that line sheds a job that has begun.
  */
 public final class FairQueue {
     private static final Logger LOG = LoggerFactory.getLogger(FairQueue.class);
@@ -82,6 +85,16 @@ public final class FairQueue {
     /** A step that gives way takes its place in line as if it had come this much later. */
     private static final long GIVING_WAY_NANOS = 20_000_000;
 
+    /** A job is long once it has run this long without a break. Unless its app is sending too many such, it takes a few steps too, since a pause can stretch any one. */
+    private static final long LONG_JOB_NANOS = 5_000_000;
+
+    private static final int LONG_JOB_STEPS = 4;
+
+    /** When a large job proves long and is refused, its line takes no new one for this many times as long as it ran. That bounds the waste. */
+    private static final int RESTING_TIMES = 8;
+
+    private static final long LONGEST_REST_NANOS = 500_000_000;
+
     private static final long PACE_PERIOD_NANOS = 100_000_000;
     private static final int FEWEST_ALLOWED_STEPS = 24;
     private static final int BEGUN_LINE_TIMES = 2;
@@ -109,34 +122,47 @@ public final class FairQueue {
         }
     }
 
-    private record Queued(Job job, Step step, long sinceNanos) {}
+    /** One of a job's waiting steps. */
+    private static final class Queued {
+        final Step step;
 
-    /** One line's steps, in the order in which they will run. */
-    private static final class Steps {
-        private final Deque<Queued> urgent = new ArrayDeque<>();
-        private final Deque<Queued> givingWay = new ArrayDeque<>();
+        @Nullable
+        Queued next;
 
-        void add(Queued step) {
-            (step.job.givesWay ? givingWay : urgent).add(step);
+        Queued(Step step) {
+            this.step = step;
+        }
+    }
+
+    /** One line's jobs that have steps waiting, in the order in which they will run. A job whose steps were dropped is passed over. */
+    private static final class Order {
+        private final Deque<Job> urgent = new ArrayDeque<>();
+        private final Deque<Job> givingWay = new ArrayDeque<>();
+
+        void addLast(Job job) {
+            (job.givesWay ? givingWay : urgent).addLast(job);
         }
 
-        Queued getFirst() {
+        void addFirst(Job job) {
+            (job.givesWay ? givingWay : urgent).addFirst(job);
+        }
+
+        Job getFirst() {
             return next().getFirst();
         }
 
-        Queued remove() {
-            return next().remove();
+        Job removeFirst() {
+            return next().removeFirst();
         }
 
-        int size() {
-            return urgent.size() + givingWay.size();
+        void clear() {
+            urgent.clear();
+            givingWay.clear();
         }
 
-        boolean isEmpty() {
-            return urgent.isEmpty() && givingWay.isEmpty();
-        }
-
-        private Deque<Queued> next() {
+        private Deque<Job> next() {
+            passOverDropped(urgent);
+            passOverDropped(givingWay);
             if (urgent.isEmpty() || givingWay.isEmpty()) {
                 return urgent.isEmpty() ? givingWay : urgent;
             }
@@ -144,16 +170,27 @@ public final class FairQueue {
                     ? givingWay
                     : urgent;
         }
+
+        private static void passOverDropped(Deque<Job> jobs) {
+            while (!jobs.isEmpty() && jobs.getFirst().first == null) {
+                jobs.removeFirst();
+            }
+        }
     }
+
+    private record AppLines(Entrance small, Entrance large) {}
 
     private final Loop loop;
     private final Clock clock;
     private final Uplink uplink;
     private final ByteBudget budget;
     /** By app. Only the operator makes apps, so it stays small. */
-    private final Map<String, List<Line>> lines = new HashMap<>();
+    private final Map<String, AppLines> lines = new HashMap<>();
 
     private final List<Line> waiting = new ArrayList<>();
+    /** Jobs that are closed, and whose steps have yet to be dropped. That is done before any other step runs. */
+    private final Deque<Job> closing = new ArrayDeque<>();
+
     private final Runnable turn = this::turn;
     private long leastUsedNanos;
     private long turnEndedNanos;
@@ -166,7 +203,7 @@ public final class FairQueue {
     private volatile boolean cold;
     private int refusedInLook;
     private boolean turnDue;
-    private boolean inStep;
+    private @Nullable Step running;
 
     /** Its jobs may {@link Job#hold} what {@code budget} allows. */
     public FairQueue(Loop loop, Clock clock, Uplink uplink, ByteBudget budget) {
@@ -193,9 +230,11 @@ public final class FairQueue {
 
     /** A job that another server has {@code begun} goes before new ones, since refusing it wastes that work too. */
     public @Nullable Job admit(String app, boolean large, boolean begun) {
-        Line line = lineOf(app, large);
-        return line.hasRoom(begun ? BEGUN_LINE_TIMES : 1, clock.monotonicNanos())
-                ? new Job(line, budget.open(app, large ? ByteBudget.Share.LARGE : ByteBudget.Share.SMALL))
+        Entrance line = lineOf(app, large);
+        long nowNanos = clock.monotonicNanos();
+        boolean rests = large && !begun && line.longLine.steps > 0 && line.restUntilNanos - nowNanos > 0;
+        return !rests && line.hasRoom(begun ? BEGUN_LINE_TIMES : 1, nowNanos)
+                ? new Job(line, budget.open(app, large ? ByteBudget.Share.LARGE : ByteBudget.Share.SMALL), begun)
                 : null;
     }
 
@@ -204,9 +243,9 @@ public final class FairQueue {
      * and so slows down by itself in an overload.
      */
     public Job readmit(String app) {
-        Job job = new Job(lineOf(app, true), budget.open(app, ByteBudget.Share.LARGE));
-        job.line.coming--;
-        job.begun = true;
+        Job job = new Job(lineOf(app, true), budget.open(app, ByteBudget.Share.LARGE), true);
+        job.entrance.coming--;
+        job.neverShed();
         return job;
     }
 
@@ -235,16 +274,19 @@ public final class FairQueue {
 
     /** Whether the caller runs inside a step, and so has had its turn. */
     public boolean inStep() {
-        return inStep;
+        return running != null;
     }
 
-    private Line lineOf(String app, boolean large) {
-        List<Line> own = lines.get(app);
+    private Entrance lineOf(String app, boolean large) {
+        AppLines own = lines.get(app);
         if (own == null) {
-            own = List.of(new Line(), new Line());
+            LongLine longLine = new LongLine();
+            own = new AppLines(new Entrance(longLine), new Entrance(longLine));
+            own.large.sharesWith = longLine;
+            longLine.sharesWith = own.large;
             lines.put(app, own);
         }
-        return own.get(large ? 1 : 0);
+        return large ? own.large : own.small;
     }
 
     /**
@@ -252,7 +294,7 @@ public final class FairQueue {
      * look at the sockets lasts so long that every job admitted during it would be shed, and nothing answered.
      */
     public void catchUp() {
-        if (!inStep && isOwedTurn()) {
+        if (!inStep() && isOwedTurn()) {
             work();
         }
     }
@@ -279,6 +321,7 @@ public final class FairQueue {
         long leftNanos = Math.clamp(
                 turnEndedNanos == 0 ? 0 : (nowNanos - turnEndedNanos) / SOCKET_SHARES, TURN_NANOS, LONGEST_TURN_NANOS);
         boolean networkFull = false;
+        dropClosed();
         while (leftNanos > 0 && !waiting.isEmpty()) {
             if (uplink.queuedBytes() >= WINDOW_BYTES) {
                 networkFull = true;
@@ -289,26 +332,40 @@ public final class FairQueue {
                 break;
             }
             Line line = leastUsed();
-            line.runNext(nowNanos);
+            Job job = line.takeNext(nowNanos);
+            if (job != null) {
+                job.runStep();
+            }
             long startedNanos = nowNanos;
             nowNanos = clock.monotonicNanos();
             long costNanos = Math.max(LEAST_STEP_NANOS, nowNanos - startedNanos);
-            line.stepTook(costNanos);
+            line.use(costNanos);
+            if (job != null) {
+                line.noteCost(costNanos);
+                line.ran(job, costNanos, nowNanos);
+            }
+            dropClosed();
             leftNanos -= costNanos;
         }
         turnEndedNanos = waiting.isEmpty() ? 0 : nowNanos;
         waitingFromNanos = nowNanos;
-        if (!waiting.isEmpty() && waiting.getFirst().waitNanos(nowNanos) > BACKED_UP_WAIT_NANOS) {
-            backedUpUntilNanos = nowNanos + BACKED_UP_MEMORY_NANOS;
-        }
-        publishBacklog();
+        publishBacklog(nowNanos);
         return networkFull;
     }
 
-    private void publishBacklog() {
+    private void dropClosed() {
+        while (!closing.isEmpty()) {
+            closing.remove().dropSteps();
+        }
+    }
+
+    private void publishBacklog(long nowNanos) {
         long nanos = 0;
         for (Line line : waiting) {
             nanos += (long) line.workNanos();
+            if (line.waitNanos(nowNanos) > BACKED_UP_WAIT_NANOS) {
+                backedUpUntilNanos = nowNanos + BACKED_UP_MEMORY_NANOS;
+            }
         }
         backlogNanos = nanos;
     }
@@ -326,10 +383,108 @@ public final class FairQueue {
         return least;
     }
 
-    private final class Line {
-        private final Steps steps = new Steps();
+    /** What gets a share of the loop. It is among the {@link #waiting} while it has steps. */
+    private abstract class Line {
+        int steps;
+        long usedNanos;
+        double recentStepNanos;
 
-        private long usedNanos;
+        /** An app's large and long lines have one share between them. */
+        @Nullable
+        Line sharesWith;
+
+        /** Sheds, and then gives the job whose step is next, if any is left. Tell {@link #ran} afterwards. */
+        abstract @Nullable Job takeNext(long nowNanos);
+
+        abstract void ran(Job job, long costNanos, long nowNanos);
+
+        /** Drops the jobs that have waited too long. */
+        abstract void shed(long nowNanos);
+
+        /** A job's steps are being dropped. */
+        abstract void forget(Job job);
+
+        /** About how long its waiting steps would take. */
+        double workNanos() {
+            return steps * recentStepNanos;
+        }
+
+        void noteCost(long costNanos) {
+            recentStepNanos += (costNanos - recentStepNanos) / RECENT_STEPS;
+        }
+
+        abstract long waitNanos(long nowNanos);
+
+        void use(long nanos) {
+            usedNanos += sharesWith != null && sharesWith.steps > 0 ? 2 * nanos : nanos;
+        }
+
+        void countSteps(int more) {
+            if (steps == 0 && more > 0) {
+                // Time spent idle earns nothing.
+                usedNanos = Math.max(usedNanos, leastUsedNanos);
+                waiting.add(this);
+            }
+            steps += more;
+            if (steps == 0) {
+                waiting.remove(this);
+            }
+        }
+    }
+
+    /** An app's line for the jobs that have turned out to be long. */
+    private final class LongLine extends Line {
+        final LongJobs<Job> jobs = new LongJobs<>(clock.monotonicNanos());
+
+        void take(Job job, long nowNanos) {
+            if (jobs.offer(job, nowNanos - job.sinceNanos, job.hasPrecedence, nowNanos)) {
+                job.entrance.countSteps(-job.steps);
+                countSteps(job.steps);
+                job.line = this;
+                job.hasPrecedence = true;
+            } else {
+                job.entrance.restUntilNanos = nowNanos + Math.min(LONGEST_REST_NANOS, RESTING_TIMES * job.ranNanos);
+                job.close();
+            }
+        }
+
+        @Override
+        @Nullable
+        Job takeNext(long nowNanos) {
+            shed(nowNanos);
+            return steps == 0 ? null : jobs.next(nowNanos);
+        }
+
+        @Override
+        void ran(Job job, long costNanos, long nowNanos) {
+            if (job.first == null) {
+                jobs.remove(job, true, nowNanos);
+                job.line = job.entrance;
+            }
+        }
+
+        @Override
+        void shed(long nowNanos) {
+            jobs.takeLate(nowNanos).forEach(Job::close);
+            dropClosed();
+        }
+
+        @Override
+        void forget(Job job) {
+            jobs.remove(job, false, clock.monotonicNanos());
+        }
+
+        @Override
+        long waitNanos(long nowNanos) {
+            return Math.max(jobs.waitNanos(), (long) workNanos());
+        }
+    }
+
+    /** A line that admits jobs: an app's small or large one. */
+    private final class Entrance extends Line {
+        private final Order order = new Order();
+        private final LongLine longLine;
+
         private int jobs;
 
         /** Null unless the line is standing. */
@@ -338,9 +493,9 @@ public final class FairQueue {
         private double usualStepNanos;
 
         private int usualSteps;
-        private double recentStepNanos;
 
         private long overloadedUntilNanos = clock.monotonicNanos();
+        private long restUntilNanos = overloadedUntilNanos;
         private long pacedFromNanos = overloadedUntilNanos;
         private long pressedUntilNanos = overloadedUntilNanos;
         private long ranNanos = overloadedUntilNanos;
@@ -353,6 +508,10 @@ public final class FairQueue {
 
         private long comingFromNanos = overloadedUntilNanos;
 
+        Entrance(LongLine longLine) {
+            this.longLine = longLine;
+        }
+
         boolean hasRoom(int times, long nowNanos) {
             long waitNanos = isNetworkBound(nowNanos) ? NETWORK_OVERLOAD_WAIT_NANOS : OVERLOAD_WAIT_NANOS;
             long allowed = Math.max(stepsInLastPeriod, stepsInPeriod) * waitNanos / PACE_PERIOD_NANOS;
@@ -362,7 +521,7 @@ public final class FairQueue {
             }
             if (jobs < MOST_JOBS
                     && (!isOverloaded(nowNanos)
-                            || steps.size() + coming < times * Math.max(FEWEST_ALLOWED_STEPS, allowed))) {
+                            || steps + coming < times * Math.max(FEWEST_ALLOWED_STEPS, allowed))) {
                 return true;
             }
             noteOverload(nowNanos);
@@ -370,25 +529,25 @@ public final class FairQueue {
             return false;
         }
 
-        void add(Queued step) {
-            if (steps.isEmpty()) {
-                // Time spent idle earns nothing.
-                usedNanos = Math.max(usedNanos, leastUsedNanos);
-                waitingFromNanos = waiting.isEmpty() ? step.sinceNanos : waitingFromNanos;
-                waiting.add(this);
+        @Override
+        void countSteps(int more) {
+            super.countSteps(more);
+            if (steps == 0) {
+                order.clear();
+                burst = null;
             }
-            steps.add(step);
-            coming = step.job.begun ? coming : Math.max(0, coming - 1);
         }
 
-        void runNext(long nowNanos) {
+        @Override
+        @Nullable
+        Job takeNext(long nowNanos) {
             if (nowNanos - ranNanos > PAUSE_NANOS) {
                 pauseEndedNanos = nowNanos;
             }
             ranNanos = nowNanos;
             shed(nowNanos);
-            if (steps.isEmpty()) {
-                return;
+            if (steps == 0) {
+                return null;
             }
             if (nowNanos - pacedFromNanos >= PACE_PERIOD_NANOS) {
                 stepsInLastPeriod = (int) (stepsInPeriod * PACE_PERIOD_NANOS / (nowNanos - pacedFromNanos));
@@ -396,30 +555,33 @@ public final class FairQueue {
                 pacedFromNanos = nowNanos;
             }
             stepsInPeriod++;
-            Queued next = remove();
-            next.job.begun = true;
-            inStep = true;
-            try {
-                next.step.run();
-            } catch (RuntimeException bug) {
-                next.step.threw(bug);
-                next.job.close();
-            }
-            inStep = false;
+            return order.removeFirst();
         }
 
-        void stepTook(long costNanos) {
-            usedNanos += costNanos;
-            recentStepNanos += (costNanos - recentStepNanos) / RECENT_STEPS;
+        @Override
+        void ran(Job job, long costNanos, long nowNanos) {
+            if (job.first == null || job.closed) {
+                return;
+            }
+            job.ranNanos += costNanos;
+            job.ranSteps++;
+            if (job.isKept && job.ranNanos >= TURN_NANOS) {
+                job.joinLine(nowNanos);
+            } else if (job.ranNanos >= LONG_JOB_NANOS
+ && (job.ranSteps >= LONG_JOB_STEPS || (sharesWith != null && longLine.jobs.isOverloaded(nowNanos)))) {
+                longLine.take(job, nowNanos);
+            } else {
+                order.addFirst(job);
+            }
+        }
+
+        @Override
+        void noteCost(long costNanos) {
+            super.noteCost(costNanos);
             if (burst == null) {
                 usualSteps = Math.min(usualSteps + 1, USUAL_STEPS);
                 usualStepNanos += (costNanos - usualStepNanos) / usualSteps;
             }
-        }
-
-        /** About how long its waiting steps would take. */
-        double workNanos() {
-            return steps.size() * recentStepNanos;
         }
 
         private void lookForOverload(long nowNanos) {
@@ -437,41 +599,31 @@ public final class FairQueue {
             if (burst.lastedNanos(nowNanos) > PRESSED_AFTER_NANOS) {
                 notePressure(nowNanos);
             }
-            burst.noteSize(jobs, steps.size(), workNanos(), nowNanos);
+            burst.noteSize(jobs, steps, workNanos(), nowNanos);
             if (recentStepNanos > COSTLY_TIMES * usualStepNanos && workNanos() < Burst.TIMEOUT_NANOS) {
-                burst.noteCostlySteps(steps.getFirst().sinceNanos, nowNanos);
+                burst.noteCostlySteps(order.getFirst().sinceNanos, nowNanos);
             }
             if (burst.isOverload(
-                    jobs, steps.size(), waitNanos, cold ? COLD_WAIT_NANOS : Burst.TIMEOUT_NANOS, nowNanos)) {
+                    jobs, steps, waitNanos, cold ? COLD_WAIT_NANOS : Burst.TIMEOUT_NANOS, nowNanos)) {
                 noteOverload(nowNanos);
             }
         }
 
-        /** Drops the steps at the front that nobody wants, or that have waited too long. */
+        @Override
         void shed(long nowNanos) {
             lookForOverload(nowNanos);
-            while (!steps.isEmpty()) {
-                Job first = steps.getFirst().job;
-                boolean late = isOverloaded(nowNanos) && !first.begun && waitNanos(nowNanos) > OVERLOAD_TIMEOUT_NANOS;
-                if (!late && !first.closed) {
-                    return;
-                }
-                first.close();
-                remove().step.drop();
+            while (isOverloaded(nowNanos) && waitNanos(nowNanos) > OVERLOAD_TIMEOUT_NANOS && !order.getFirst().begun) {
+                order.getFirst().close();
+                dropClosed();
             }
         }
 
-        private Queued remove() {
-            Queued first = steps.remove();
-            if (steps.isEmpty()) {
-                waiting.remove(this);
-                burst = null;
-            }
-            return first;
-        }
+        @Override
+        void forget(Job job) {}
 
-        private long waitNanos(long nowNanos) {
-            return steps.isEmpty() ? 0 : nowNanos - steps.getFirst().sinceNanos;
+        @Override
+        long waitNanos(long nowNanos) {
+            return steps == 0 ? 0 : nowNanos - order.getFirst().sinceNanos;
         }
 
         private void noteOverload(long nowNanos) {
@@ -492,30 +644,127 @@ public final class FairQueue {
 
     /** One request's place. Close it when the request ends, or its caller leaves. */
     public final class Job {
-        private final Line line;
+        private final Entrance entrance;
+        private final ByteBudget.Charge held;
+        /** Its entrance, or else the long line. */
+        private Line line;
+
+        private @Nullable Queued first;
+        private @Nullable Queued last;
+        private int steps;
+        private boolean isRunning;
+
+        // Since it last joined its entrance's order.
+        private long sinceNanos;
+        private long ranNanos;
+        private int ranSteps;
+
         private boolean begun;
+        /** Much work would be lost with it, here or on another server. */
+        private boolean hasPrecedence;
+
+        private boolean isKept;
         private boolean givesWay;
         private volatile boolean closed;
-        private final ByteBudget.Charge held;
 
-        private Job(Line line, ByteBudget.Charge held) {
+        private Job(Entrance entrance, ByteBudget.Charge held, boolean hasPrecedence) {
             this.held = held;
-            this.line = line;
-            line.jobs++;
-            line.coming++;
+            this.entrance = entrance;
+            this.line = entrance;
+            this.hasPrecedence = hasPrecedence;
+            entrance.jobs++;
+            entrance.coming++;
         }
 
         public Loop loop() {
             return loop;
         }
 
-        /** Runs or drops a step later, never inside this call. */
+        /**
+         * Runs or drops a step later, never inside this call. A step that queues itself again goes before the job's others, so that
+         * only one of them is half done at a time.
+         */
         public void queue(Step step) {
-            line.add(new Queued(this, step, clock.monotonicNanos()));
+            boolean wasIdle = first == null;
+            Queued added = new Queued(step);
+            if (last == null || (isRunning && step.equals(running))) {
+                added.next = first;
+                first = added;
+                last = last == null ? added : last;
+            } else {
+                last.next = added;
+                last = added;
+            }
+            if (wasIdle && !isRunning) {
+                long nowNanos = clock.monotonicNanos();
+                waitingFromNanos = waiting.isEmpty() ? nowNanos : waitingFromNanos;
+                joinLine(nowNanos);
+            }
+            steps++;
+            line.countSteps(1);
+            entrance.coming = begun ? entrance.coming : Math.max(0, entrance.coming - 1);
+            if (wasIdle && closed) {
+                closing.add(this);
+            }
             if (!turnDue) {
                 turnDue = true;
                 loop.execute(turn);
             }
+        }
+
+        private void joinLine(long nowNanos) {
+            sinceNanos = nowNanos;
+            ranNanos = 0;
+            ranSteps = 0;
+            entrance.order.addLast(this);
+        }
+
+        private Step takeStep() {
+            Queued taken = Objects.requireNonNull(first);
+            first = taken.next;
+            last = first == null ? null : last;
+            steps--;
+            return taken.step;
+        }
+
+        /** The step counts as waiting while it runs, so that a line whose one job goes on does not seem to have emptied. */
+        private void runStep() {
+            Step step = takeStep();
+            begun = true;
+            isRunning = true;
+            running = step;
+            try {
+                step.run();
+            } catch (RuntimeException bug) {
+                step.threw(bug);
+                close();
+            } finally {
+                isRunning = false;
+                running = null;
+                line.countSteps(-1);
+            }
+        }
+
+        private void dropSteps() {
+            Queued dropped = first;
+            if (dropped != null) {
+                first = null;
+                last = null;
+                line.forget(this);
+                line.countSteps(-steps);
+                steps = 0;
+                line = entrance;
+            }
+            held.close();
+            for (; dropped != null; dropped = dropped.next) {
+                dropped.step.drop();
+            }
+        }
+
+        /** From now on it only takes turns with the others of its line, however long it runs. That is for work which cannot be refused. */
+        public void neverShed() {
+            begun = true;
+            isKept = true;
         }
 
         /** Whether the steps that it queues from now on let others of their line go first, for a short while. */
@@ -525,19 +774,21 @@ public final class FairQueue {
 
         /** Whether its line has lately had more work than the loop could do, so that it should leave out what it can. */
         public boolean isPressed() {
-            return line.pressedUntilNanos - clock.monotonicNanos() > 0;
+            long nowNanos = clock.monotonicNanos();
+            return entrance.pressedUntilNanos - nowNanos > 0
+                    || (!line.equals(entrance) && entrance.longLine.jobs.isOverloaded(nowNanos));
         }
 
         /** Charges the job's line for work that will be done outside any step. */
         public void charge(long nanos) {
-            line.usedNanos += nanos;
+            line.use(nanos);
         }
 
         /**
          * Counts memory until the job is closed. If this gives false, let go of it and fail the request. Any thread.
          */
         public boolean hold(long more) {
-            return more < LEAST_COUNTED_BYTES || held.add(more);
+            return more < LEAST_COUNTED_BYTES || (!closed && held.add(more));
         }
 
         /** Stops counting memory, as it was given to {@link #hold}. */
@@ -559,11 +810,16 @@ public final class FairQueue {
             return closed;
         }
 
+        /** What its waiting steps hold stays charged until they are dropped, which is before any other step runs. */
         public void close() {
             if (!closed) {
                 closed = true;
-                line.jobs--;
-                held.close();
+                entrance.jobs--;
+                if (first == null) {
+                    held.close();
+                } else {
+                    closing.add(this);
+                }
             }
         }
     }

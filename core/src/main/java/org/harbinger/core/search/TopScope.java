@@ -8,10 +8,17 @@ import org.harbinger.core.geo.Shape;
 import org.harbinger.core.table.SensorTable;
 import org.jspecify.annotations.Nullable;
 
-/** Finds and forecasts the scope of a {@code top} query, which is in rank order and ends a little after the last match. Any thread. */
+/**
+ * Finds and forecasts the scope of a {@code top} query, which is in rank order and ends a little after the last match. If matches are rare
+ * that is the whole shard, so it works in steps. Any thread.
+ */
 final class TopScope {
     /** A {@code top} scope ends once it holds this many more expected matches than were asked for. */
     static final int SPARE_MATCHES = 3;
+
+    private static final double RING_TIMES = 1.7;
+    /** About how many sensors can be found and filtered in the time of one forecast. */
+    private static final int VISITS_A_FORECAST = 8;
 
     private final SensorTable table;
     private final Forecasts forecasts;
@@ -23,79 +30,143 @@ final class TopScope {
         this.forecasts = forecasts;
     }
 
-    /** Fills a scope that has its time, and gives how often a sensor was visited on the way. */
-    int fill(Query query, int limit, @Nullable LeaderTimestamp timestamp, Scope scope) {
+    /** What one filling keeps between its steps. It belongs to its scope, and is reused with that. */
+    static final class Walk {
+        int limit;
+        /** How often a sensor has been visited. */
+        int visits;
+        /** The entries before this have their forecasts, and with distances they are in order. */
+        private int at;
+
+        // With distances.
+        private int ringFrom;
+        private double reachMeters;
+        private double expected;
+        private int likely;
+        private double slackEndMeters;
+
+        // Without.
+        private int sorted;
+    }
+
+    /** Starts to fill a scope that has its time. */
+    void begin(Query query, int limit, Scope scope) {
         scope.clear(table);
+        Walk walk = scope.walk;
+        walk.limit = limit;
+        walk.visits = 0;
+        walk.at = 0;
+        walk.sorted = 0;
+        walk.expected = 0;
+        walk.likely = 0;
+        walk.slackEndMeters = Double.NEGATIVE_INFINITY;
         if (query.area().hasDistances()) {
-            return nearest(query, limit, timestamp, scope);
+            walk.reachMeters = -1;
+            addRing(query, reachMetersPerRootMatch * Math.sqrt(wanted(query, limit)), scope);
+        } else {
+            table.find(Shape.of(query.area()), scope.begunAtChange, scope);
+            walk.visits = scope.size;
+            scope.keepWith(table, query, 0);
         }
-        table.find(Shape.of(query.area()), scope.begunAtChange, scope);
-        int visits = scope.size;
-        scope.keepWith(table, query, 0);
-        forecasts.make(query, scope, 0, scope.size);
-        rankByChance(query, limit, timestamp, scope);
-        return visits;
+    }
+
+    /** Goes on for about so many forecasts, and says whether the scope is now filled. */
+    boolean step(Query query, @Nullable LeaderTimestamp timestamp, Scope scope, int most) {
+        return query.area().hasDistances()
+                ? nearest(query, timestamp, scope, most)
+                : likeliest(query, timestamp, scope, most);
     }
 
     /** If the likeliest are too few matches, any other may have a place: by a fresh reading, or for lack of evidence. */
-    private void rankByChance(Query query, int limit, @Nullable LeaderTimestamp timestamp, Scope scope) {
+    private boolean likeliest(Query query, @Nullable LeaderTimestamp timestamp, Scope scope, int most) {
+        Walk walk = scope.walk;
+        int from = walk.at;
+        walk.at += Math.min(most, scope.size - from);
+        forecasts.make(query, scope, from, walk.at);
+        if (walk.at < scope.size) {
+            return false;
+        }
         float[] p = scope.probabilities;
         IntComparator likelier = (a, b) -> tieById(TopOrder.likelierFirst(p[a], p[b]), scope, a, b);
-        int end = sortFirst(scope, 0, limit + SPARE_MATCHES, likelier);
-        int matches = 0;
-        for (int i = 0; i < end; i++) {
-            matches += surelyHoldsAPlace(query, scope.slots[i], p[i], timestamp) ? 1 : 0;
+        if (walk.sorted == 0) {
+            walk.sorted = sortFirst(scope, 0, walk.limit + SPARE_MATCHES, likelier);
+            int matches = 0;
+            for (int i = 0; i < walk.sorted; i++) {
+                matches += surelyHoldsAPlace(query, scope.slots[i], p[i], timestamp) ? 1 : 0;
+            }
+            scope.stopsEarly = matches >= walk.limit && walk.sorted < scope.size;
+            scope.size = scope.stopsEarly ? walk.sorted : scope.size;
         }
-        scope.stopsEarly = matches >= limit && end < scope.size;
-        scope.size = scope.stopsEarly ? end : sortFirst(scope, end, scope.size, likelier);
+        walk.sorted = walk.sorted < scope.size ? sortFirst(scope, walk.sorted, most, likelier) : walk.sorted;
+        return walk.sorted == scope.size;
     }
 
     /** Walks outward in growing rings, and sorts and forecasts little further than it must. */
-    private int nearest(Query query, int limit, @Nullable LeaderTimestamp timestamp, Scope scope) {
-        Area area = query.area();
-        // Replies may come too late, and then the next matches must stand in.
-        int wanted = (QueryRules.takesOnlyReadings(query) ? 2 : 1) * limit + SPARE_MATCHES;
-        double reachMeters = Math.min(area.reachMeters(), reachMetersPerRootMatch * Math.sqrt(wanted));
-        double searchedMeters = -1;
-        double expected = 0;
-        int likely = 0;
-        int visits = 0;
-        // For any, the scope goes on to the first sensor past the slack, which shows that no other is within it.
-        boolean needsSlack = query.mode() == Mode.ANY && limit == query.limit();
-        double slackEndMeters = Double.NEGATIVE_INFINITY;
-        while (true) {
-            int from = scope.size;
-            table.find(Shape.of(area.within(reachMeters)), scope.begunAtChange, scope);
-            visits += scope.size - from;
-            scope.dropWithin(from, searchedMeters);
-            scope.keepWith(table, query, from);
-            double[] meters = scope.distancesMeters;
-            IntComparator nearer = (a, b) -> tieById(Double.compare(meters[a], meters[b]), scope, a, b);
-            for (int at = from; at < scope.size; ) {
-                int end = sortFirst(scope, at, 2 * wanted + 4 * (at - from), nearer);
-                forecasts.make(query, scope, at, end);
-                for (; at < end; at++) {
-                    float p = scope.probabilities[at];
-                    expected += p > 0 ? p : 0;
-                    if (surelyHoldsAPlace(query, scope.slots[at], p, timestamp) && ++likely == limit && needsSlack) {
-                        slackEndMeters = meters[at] + query.slackMeters();
-                    }
-                    if (expected >= wanted
-                            && likely >= limit
-                            && (meters[at] > slackEndMeters || likely >= SurestMatches.contenders(query))) {
-                        scope.stopsEarly = true;
-                        scope.size = at + 1;
-                        learnReach(area, meters[at] / Math.sqrt(wanted));
-                        return visits;
-                    }
+    private boolean nearest(Query query, @Nullable LeaderTimestamp timestamp, Scope scope, int most) {
+        Walk walk = scope.walk;
+        int wanted = wanted(query, walk.limit);
+        for (int left = most; left > 0; ) {
+            int from = walk.at;
+            if (from < scope.size) {
+                double[] meters = scope.distancesMeters;
+                IntComparator nearer = (a, b) -> tieById(Double.compare(meters[a], meters[b]), scope, a, b);
+                int end = sortFirst(scope, from, Math.min(left, 2 * wanted + 4 * (from - walk.ringFrom)), nearer);
+                forecasts.make(query, scope, from, end);
+                if (endsBefore(end, query, wanted, timestamp, scope)) {
+                    return true;
                 }
+                left -= end - from;
+            } else if (walk.reachMeters >= query.area().reachMeters()) {
+                return true;
+            } else {
+                left -= addRing(query, walk.reachMeters * RING_TIMES, scope) / VISITS_A_FORECAST;
             }
-            if (reachMeters >= area.reachMeters()) {
-                return visits;
-            }
-            searchedMeters = reachMeters;
-            reachMeters = Math.min(area.reachMeters(), reachMeters * 1.7);
         }
+        return false;
+    }
+
+    /** Replies may come too late, and then the next matches must stand in. */
+    private static int wanted(Query query, int limit) {
+        return (QueryRules.takesOnlyReadings(query) ? 2 : 1) * limit + SPARE_MATCHES;
+    }
+
+    /** Adds the sensors between the walk's reach and a longer one, and gives how many it visited. */
+    private int addRing(Query query, double reachMeters, Scope scope) {
+        Walk walk = scope.walk;
+        double searchedMeters = walk.reachMeters;
+        walk.reachMeters = Math.min(query.area().reachMeters(), reachMeters);
+        walk.ringFrom = scope.size;
+        table.find(Shape.of(query.area().within(walk.reachMeters)), scope.begunAtChange, scope);
+        int visits = scope.size - walk.ringFrom;
+        walk.visits += visits;
+        scope.dropWithin(walk.ringFrom, searchedMeters);
+        scope.keepWith(table, query, walk.ringFrom);
+        return visits;
+    }
+
+    /** Takes in the entries up to {@code end}, and cuts the scope short if it has enough among them. */
+    private boolean endsBefore(int end, Query query, int wanted, @Nullable LeaderTimestamp timestamp, Scope scope) {
+        Walk walk = scope.walk;
+        double[] meters = scope.distancesMeters;
+        // For any, the scope goes on to the first sensor past the slack, which shows that no other is within it.
+        boolean needsSlack = query.mode() == Mode.ANY && walk.limit == query.limit();
+        for (int at = walk.at; at < end; at++) {
+            float p = scope.probabilities[at];
+            walk.expected += p > 0 ? p : 0;
+            if (surelyHoldsAPlace(query, scope.slots[at], p, timestamp) && ++walk.likely == walk.limit && needsSlack) {
+                walk.slackEndMeters = meters[at] + query.slackMeters();
+            }
+            if (walk.expected >= wanted
+                    && walk.likely >= walk.limit
+                    && (meters[at] > walk.slackEndMeters || walk.likely >= SurestMatches.contenders(query))) {
+                scope.stopsEarly = true;
+                scope.size = at + 1;
+                learnReach(query.area(), meters[at] / Math.sqrt(wanted));
+                return true;
+            }
+        }
+        walk.at = end;
+        return false;
     }
 
     /** How far along a route its matches are says nothing of how far a circle must reach. */
@@ -117,7 +188,7 @@ final class TopScope {
 
     /** Puts in order, from an index on, the {@code count} entries that come first, and gives the index after them. */
     private static int sortFirst(Scope scope, int from, int count, IntComparator order) {
-        int end = Math.min(scope.size, from + count);
+        int end = from + Math.min(scope.size - from, count);
         // Quickselect, with the middle entry as the pivot.
         int low = from;
         int high = scope.size - 1;

@@ -49,12 +49,12 @@ final class TileGrids {
             Query query, String app, Topology metadata, Loop loop, Function<Query, CompletableFuture<Answer>> start) {
         Query source = query.withArea(QueryShards.sourceArea(query));
         CompletableFuture<Answer> count = QueryShards.rangesOf(query, metadata).size() <= MOST_UNSHARED_SHARDS
-                ? start.apply(query).thenApply(TileGrids::whole)
+                ? Coordinator.changed(start.apply(query), TileGrids::whole)
                 : shared.get(
                         new Key(app, source, metadata.epoch()),
                         loop,
-                        () -> start.apply(source).thenApply(TileGrids::whole));
-        return count.thenApply(found -> cut(found, QueryShards.tileOf(query)));
+                        () -> Coordinator.changed(start.apply(source), TileGrids::whole));
+        return Coordinator.changed(count, found -> cut(found, QueryShards.tileOf(query)));
     }
 
     /** An incomplete count is a failure, so that it is not kept and the next request tries again. */

@@ -32,6 +32,23 @@ class SingleFlightCacheTest {
     private int started;
 
     @Test
+    void workIsCalledOffOnlyWhenTheLastOfItsCallersHasLeft() {
+        CompletableFuture<Long> work = new CompletableFuture<>();
+        CompletableFuture<Long> first = shared.get("key", loop, () -> work);
+        CompletableFuture<Long> second = shared.get("key", loop, CompletableFuture::new);
+
+        first.cancel(false);
+        simulation.runFor(Duration.ofMillis(1));
+        assertThat(work).isNotDone();
+
+        second.cancel(false);
+        CompletableFuture<Long> later = shared.get("key", loop, () -> CompletableFuture.completedFuture(7L));
+        simulation.runFor(Duration.ofMillis(1));
+        assertThat(work).isCompletedExceptionally();
+        assertThat(later).isCompletedWithValue(7L);
+    }
+
+    @Test
     void steadyCallersNeverWaitForSlowWork() {
         callAndPause(300, 350);
         calls.clear();

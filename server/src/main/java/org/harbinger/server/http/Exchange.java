@@ -234,7 +234,9 @@ abstract class Exchange {
         turn.handlingEnded();
         if (finished) {
             memory.release();
-        } else if (job == null && isLongWork(reply)) {
+        } else if (job != null) {
+            job.neverShed();
+        } else if (isLongWork(reply)) {
             job = lane.queue().readmit(caller);
         }
         reply(reply);

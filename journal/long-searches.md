@@ -1,0 +1,47 @@
+# Bounding a search, and not its steps
+
+## The problem
+
+`FairQueue` ordered and counted steps. A wide search is hundreds of steps, and each went to the back of its line. So all wide searches
+advanced together, each kept a scope for every shard, and none was ever shed once it had begun. Three bugs followed:
+[late answers](bugs/wide-searches-end-late.md), [a full heap](bugs/burst-of-wide-counts.md) and [a held loop](bugs/rare-top-holds-the-loop.md).
+
+The hard part is that nobody knows a search's cost when it arrives. The same count takes 20 ms with cached forecasts and over a second with a new `in_s`.
+A `top` of five is the cheapest search of all, unless its matches are rare.
+
+## The design
+
+- A line serves one job until it has no step left. A step that queues itself again goes before its job's others, so a job holds one scope at a time.
+- A job that has run for 5 ms and four steps moves to its app's third line, `LongJobs`. That line and the large one have one share of the loop between them.
+- The long line serves its oldest job. While it has at most four and refuses none, the second gets a quarter of the time.
+- It takes a job only if that should end within 3.5 s, by the mean cost of the last eight without the greatest. After a refusal it takes only what would wait 0.5 s.
+- Watches and replies that are being sent cannot be refused. They stay in their line, and go to its back after each millisecond.
+
+A search that ends within 5 ms meets none of this, and allocates as many objects in the queue as before.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Oldest first in the whole large line | By reasoning only: a circle of 4 km that takes 1 ms would wait behind a count of 5 s, and so would the app's watches. A rare `top` is in the small line anyway. |
+| Keep taking turns, and move a job only after 20 ms | By reasoning only: 500 jobs of 20 ms in six rounds each stay under any such threshold, and still all end after 10 s. |
+| Have each search estimate its cost | A ranking cannot, and the estimate would have to know the cache. |
+| Refuse every large search while the long line is full | Two slow tiles would shut out an app's cheap searches for seconds. |
+
+## What failed on the way
+
+The numbers are from `wide_searches_all_end_late.py`: 400 tiles in 10 s on four loops, on a machine so busy that a lone tile took 1.5 to 3 s. 0.5.0 answers about 36, most after 30 s.
+
+| Version | 200s | Longest | Over 12 s | Why |
+|---|---|---|---|---|
+| Promote after four steps, and refuse only then | 9 | 15.9 s | 2 | A step with new forecasts takes 25 ms and not the 1 ms that had been assumed. Finding out that each arrival was long took half the loop. |
+| In an overload, promote after one step, and rest the large line for eight times the waste. Give up the oldest after 8 s while others are refused. | 13 | 15.5 s | 4 | The flood ended before those jobs were 8 s old, so they ran on. Until the first job ended there was also no estimate, and so no refusal. |
+| Give it up if others were refused at any time in its life. Until one has ended, take the oldest's time so far as the estimate. | See [the bug](bugs/wide-searches-end-late.md). | | | |
+
+- A burst of 60 jobs of 48 ms, which fits in 3.5 s, lost its end. While a burst arrives, the long line has half of its share, so costs look twice as high. Estimates now count half until something has been refused.
+- The long line first reported its backlog by its estimates, which is nothing for a first job. `LoopBalancerTest` caught that connections no longer left a busy loop.
+
+## Left
+
+- A part that another server asks for is not called off when its caller leaves. It is one shard's work, and the long line bounds it.
+- An OGC page and a search of a kind that the server has yet to hear of also run to their end.
