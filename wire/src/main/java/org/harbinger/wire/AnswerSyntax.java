@@ -23,6 +23,9 @@ interface AnswerSyntax {
     /** As {@link #rejected}. A verified row's life counts from {@code arrivedNanos}. */
     int candidates(Bytes out, Rows rows, int[] order, int from, int to, int untilBytes, long arrivedNanos);
 
+    /** Writes so many of the first groups, which can no longer change, or stops at {@code untilBytes}. {@link #close} writes the rest. */
+    default void settledGroups(Bytes out, Answer answer, int count, int untilBytes) {}
+
     /** {@code countedForMillis} is how long the verified matches last that no row gives a time for, if there are any. */
     void close(Bytes out, Answer answer, OptionalLong countedForMillis);
 

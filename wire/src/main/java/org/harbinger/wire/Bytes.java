@@ -1,5 +1,6 @@
 package org.harbinger.wire;
 
+import java.nio.charset.StandardCharsets;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -15,8 +16,24 @@ public final class Bytes {
     static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
     static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-    private byte[] array = new byte[4096];
+    /** What an encoder may reserve beyond what it writes: a batch of the longest rows, and a summary. */
+    private static final int SPARE_BYTES = 128 << 10;
+
+    private byte[] array;
     private int size;
+
+    public Bytes() {
+        array = new byte[4096];
+    }
+
+    /** One that need not grow while so much is encoded into it. It takes {@link #heapBytesFor} that much. */
+    Bytes(long mostBytes) {
+        array = new byte[Math.toIntExact(heapBytesFor(mostBytes))];
+    }
+
+    static long heapBytesFor(long mostBytes) {
+        return mostBytes + SPARE_BYTES;
+    }
 
     /** The backing array, valid up to {@link #size} until the next {@link #reserve}. */
     public byte[] array() {
@@ -49,6 +66,13 @@ public final class Bytes {
 
     void put(byte[] bytes) {
         System.arraycopy(bytes, 0, array, skip(bytes.length), bytes.length);
+    }
+
+    /** Unlike the {@code put} methods, it makes room. */
+    void append(String text) {
+        byte[] utf8 = text.getBytes(StandardCharsets.UTF_8);
+        reserve(utf8.length);
+        put(utf8);
     }
 
     void putShort(int value) {

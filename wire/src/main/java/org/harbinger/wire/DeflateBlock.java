@@ -28,9 +28,6 @@ final class DeflateBlock {
     private static final int NAME_HASH_BITS = 9;
     private static final long EACH_BYTE = 0x0101_0101_0101_0101L;
 
-    /** No budget counts what a thread keeps between answers. */
-    private static final int MOST_KEPT_BYTES = 1 << 20;
-
     private static final ThreadLocal<DeflateBlock> OWN = ThreadLocal.withInitial(DeflateBlock::new);
 
     // Where the last member began, by its kind and by the hash of its name.
@@ -49,9 +46,6 @@ final class DeflateBlock {
 
     /** This thread's block, with nothing in it but its header. */
     static DeflateBlock begin() {
-        if (OWN.get().out.length > MOST_KEPT_BYTES) {
-            OWN.remove();
-        }
         DeflateBlock block = OWN.get();
         Arrays.fill(block.lastOfKind, -2 * WINDOW_BYTES);
         Arrays.fill(block.lastOfName, 0);
@@ -70,15 +64,23 @@ final class DeflateBlock {
         return done;
     }
 
+    /** The most that so much text can become. */
+    static long mostBytesFor(long textBytes) {
+        return textBytes / Byte.SIZE * (DeflateCodes.LONGEST_CODE_BITS + 1) + 64;
+    }
+
     /** Makes room for the text up to a position. */
     void reserve(int end) {
-        int needed = at + (end - done) / Byte.SIZE * (DeflateCodes.LONGEST_CODE_BITS + 1) + 64;
+        int needed = at + (int) mostBytesFor(end - done);
         if (needed > out.length) {
             out = Arrays.copyOf(out, Math.max(needed, 2 * out.length));
         }
     }
 
-    /** Appends the whole block, which ends on a byte. It may be called again after the text that it had yet to cover has changed. */
+    /**
+     * Appends the whole block, which ends on a byte. It may be called again after the text that it had yet to cover has changed. That
+     * text may be of any length, so it goes straight into {@code packed}, and the thread's own array stays small.
+     */
     void finish(Bytes plain, boolean last, Bytes packed) {
         int coveredBytes = done;
         int wholeBytes = at;
@@ -86,21 +88,24 @@ final class DeflateBlock {
         int bitsInByte = pendingBits;
 
         plain.reserve(2 * Long.BYTES);
-        reserve(plain.size());
+        int start = packed.size();
+        packed.reserve(at + (int) mostBytesFor(plain.size() - done) + 2 * Long.BYTES);
+        System.arraycopy(out, 0, packed.array(), start, at);
+        byte[] own = out;
+        out = packed.array();
+        at += start;
         putText(plain.array(), plain.size());
         put(SYMBOLS[DeflateCodes.END_OF_BLOCK]);
         if (!last) {
             put(code(0, 3)); // An empty stored block, which pads.
         }
-        int bytes = at + (pendingBits > 0 ? 1 : 0);
-        packed.reserve(bytes + 2 * Long.BYTES);
-        System.arraycopy(out, 0, packed.array(), packed.size(), bytes);
-        packed.array()[packed.size()] |= (byte) (last ? 1 : 0);
-        packed.resize(packed.size() + bytes);
+        out[start] |= (byte) (last ? 1 : 0);
+        packed.resize(at + (pendingBits > 0 ? 1 : 0));
         if (!last) {
             packed.putInt(0xFFFF_0000);
         }
 
+        out = own;
         done = coveredBytes;
         at = wholeBytes;
         pending = restOfByte;

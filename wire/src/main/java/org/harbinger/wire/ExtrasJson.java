@@ -1,7 +1,6 @@
 package org.harbinger.wire;
 
 import java.math.BigDecimal;
-import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,21 +27,17 @@ final class ExtrasJson {
                         : ",\"warnings\":" + Json.MAPPER.writeValueAsString(extras.warnings()));
     }
 
-    static byte[] object(Answer answer) {
-        StringBuilder json = new StringBuilder("{\"groups\":[");
+    /** Appends them all as one object, a group at a time. */
+    static void object(Bytes out, Answer answer) {
+        out.append("{\"groups\":[");
         String comma = "";
         for (SensorGroup group : answer.extras().groups()) {
-            openGroup(json.append(comma), group, answer.complete(), "distance_m");
-            json.append("{\"id\":")
-                    .append(quoted(answer.rows().id(group.best())))
-                    .append("}}");
+            StringBuilder json = new StringBuilder(comma);
+            openGroup(json, group, answer.complete(), "distance_m");
+            out.append(json + "{\"id\":" + quoted(answer.rows().id(group.best())) + "}}");
             comma = ",";
         }
-        return json.append(']')
-                .append(members(answer.extras()))
-                .append('}')
-                .toString()
-                .getBytes(StandardCharsets.UTF_8);
+        out.append("]" + members(answer.extras()) + "}");
     }
 
     /** Writes a group up to the value of its last member, which is its best row. */

@@ -113,9 +113,7 @@ abstract class FramedSyntax implements AnswerSyntax {
         }
         // They come last, where a reader of 0.4.0 passes over them.
         if (!answer.extras().isEmpty()) {
-            byte[] extras = ExtrasJson.object(answer);
-            out.reserve(extras.length);
-            out.put(extras);
+            ExtrasJson.object(out, answer);
         }
         // The tail may be encoded again, and a running checksum cannot be wound back. So the last piece has its own.
         out.reserve(2 * Integer.BYTES);

@@ -1,6 +1,5 @@
 package org.harbinger.wire;
 
-import java.nio.charset.StandardCharsets;
 import java.util.OptionalLong;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Query;
@@ -9,7 +8,7 @@ import org.harbinger.api.SensorGroup;
 
 /**
  * Spells the answer of {@code mode=groups} as JSON, or as a GeoJSON collection whose features are the groups. A group's counts change
- * when one of its verified matches runs out, so all of it is written in the tail.
+ * when one of its verified matches runs out, so the tail starts at the first group that has any.
  */
 final class GroupsSyntax implements AnswerSyntax {
     private final boolean geo;
@@ -17,6 +16,8 @@ final class GroupsSyntax implements AnswerSyntax {
     private final JsonRows writer;
     private final JsonSyntax summary;
     private final long arrivedNanos;
+    /** How many groups the body has. */
+    private int settled;
 
     GroupsSyntax(Format format, Query query, long arrivedNanos) {
         this.geo = format == Format.GEOJSON;
@@ -28,7 +29,7 @@ final class GroupsSyntax implements AnswerSyntax {
 
     @Override
     public void open(Bytes out, int rowCount) {
-        put(out, geo ? "{\"type\":\"FeatureCollection\",\"features\":[" : "{\"groups\":[");
+        out.append(geo ? "{\"type\":\"FeatureCollection\",\"features\":[" : "{\"groups\":[");
     }
 
     @Override
@@ -45,29 +46,31 @@ final class GroupsSyntax implements AnswerSyntax {
     }
 
     @Override
+    public void settledGroups(Bytes out, Answer answer, int count, int untilBytes) {
+        while (settled < count && out.size() < untilBytes) {
+            putGroup(out, answer, settled++);
+        }
+    }
+
+    @Override
     public void close(Bytes out, Answer answer, OptionalLong countedForMillis) {
-        StringBuilder json = new StringBuilder();
-        String comma = "";
-        for (SensorGroup group : answer.extras().groups()) {
-            json.setLength(0);
-            json.append(comma);
-            comma = ",";
-            if (geo) {
-                json.append("{\"type\":\"Feature\",\"geometry\":{\"type\":\"Point\",\"coordinates\":[");
-                json.append(group.lon()).append(',').append(group.lat()).append("]},\"properties\":");
-            }
-            ExtrasJson.openGroup(json, group, answer.complete(), distanceName);
-            put(out, json.toString());
-            writer.candidates(out, answer.rows(), new int[] {group.best()}, 0, 1, Integer.MAX_VALUE, arrivedNanos);
-            out.resize(out.size() - 1); // The row's comma.
-            put(out, geo ? "}}" : "}");
+        for (int i = settled; i < answer.extras().groups().size(); i++) {
+            putGroup(out, answer, i);
         }
         summary.close(out, answer, countedForMillis);
     }
 
-    private static void put(Bytes out, String text) {
-        byte[] utf8 = text.getBytes(StandardCharsets.UTF_8);
-        out.reserve(utf8.length);
-        out.put(utf8);
+    private void putGroup(Bytes out, Answer answer, int index) {
+        SensorGroup group = answer.extras().groups().get(index);
+        StringBuilder json = new StringBuilder(index == 0 ? "" : ",");
+        if (geo) {
+            json.append("{\"type\":\"Feature\",\"geometry\":{\"type\":\"Point\",\"coordinates\":[");
+            json.append(group.lon()).append(',').append(group.lat()).append("]},\"properties\":");
+        }
+        ExtrasJson.openGroup(json, group, answer.complete(), distanceName);
+        out.append(json.toString());
+        writer.candidates(out, answer.rows(), new int[] {group.best()}, 0, 1, Integer.MAX_VALUE, arrivedNanos);
+        out.resize(out.size() - 1); // The row's comma.
+        out.append(geo ? "}}" : "}");
     }
 }

@@ -36,6 +36,11 @@ public final class Gzip {
         return format == Format.JSON || format == Format.GEOJSON;
     }
 
+    /** The most that a piece of this size can become. */
+    static long mostBytesFor(long plainBytes) {
+        return DeflateBlock.mostBytesFor(plainBytes);
+    }
+
     /** Replaces the contents of {@code out} with a compressed piece. Only a {@code last} one may be made again. */
     public void compress(Bytes plain, boolean last, Bytes out) {
         out.resize(0);

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
+import java.io.OutputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -33,12 +34,19 @@ final class Compressed {
                 || reply.headers().contains(HttpHeaderNames.CONTENT_ENCODING)) {
             return reply;
         }
-        return new Reply(reply.status(), reply.headers(), Content.of(pack(reply.content())))
+        ChunkedBody packed = new ChunkedBody(_ -> {});
+        pack(reply.content(), packed);
+        return new Reply(reply.status(), reply.headers(), packed)
                 .with(HttpHeaderNames.CONTENT_ENCODING, "gzip");
     }
 
     static byte[] pack(Content plain) {
         ByteArrayOutputStream packed = new ByteArrayOutputStream();
+        pack(plain, packed);
+        return packed.toByteArray();
+    }
+
+    private static void pack(Content plain, OutputStream packed) {
         try (GZIPOutputStream gzip = new GZIPOutputStream(packed, 8 << 10) {
             {
                 def.setLevel(Deflater.BEST_SPEED);
@@ -51,6 +59,5 @@ final class Compressed {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        return packed.toByteArray();
     }
 }

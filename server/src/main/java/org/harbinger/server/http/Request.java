@@ -2,6 +2,9 @@ package org.harbinger.server.http;
 
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.util.AsciiString;
+import org.harbinger.wire.Json;
+import tools.jackson.core.JacksonException;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -79,6 +82,21 @@ public final class Request {
     /** The same for a list of gateways, keys or the like. */
     public void holdRows(int rows) {
         hold(LISTED_ROW_BYTES * rows);
+    }
+
+    /**
+     * A reply of JSON whose length depends on users' texts, which escapes can make six times as long. Past the {@code heldBytes} that the
+     * handler holds for it already, it is charged before it grows, so this may refuse the request. Not for the reply to a write.
+     */
+    public Reply replyWithin(long heldBytes, String mediaType, Object value) {
+        ChunkedBody json = new ChunkedBody(bytes -> hold(bytes > Math.max(heldBytes, Content.PIECE_BYTES) ? Content.PIECE_BYTES : 0));
+        try {
+            Json.MAPPER.writeValue(json, value);
+        } catch (JacksonException e) {
+            throw e.getCause() instanceof Refusal refusal ? refusal : e;
+        }
+        json.write('\n');
+        return Reply.of(HttpResponseStatus.OK, mediaType, json);
     }
 
     /** Refuses the request if its key has been revoked, or its token replaced, since it was let in. */

@@ -39,9 +39,9 @@ record FeatureSearch(SearchRoute.Index index) {
 
     private static final Projection EVERY_FIELD = Projection.USUAL.withFields(Field.values());
 
-    // A page is held as rows, as features and twice as JSON. The search's own charge ends with its answer.
+    // A page is held as rows, as features and as JSON. The search's own charge ends with its answer.
     private static final long TIMES_ITS_ROWS = 4;
-    private static final long FEATURE_BYTES = 1_000;
+    static final long FEATURE_BYTES = 1_000;
 
     /** {@code matched} counts the sensors of all pages, wanted or not. */
     record Page(

@@ -132,7 +132,8 @@ public final class OgcRoutes {
         if (page.nextCursor() != null) {
             links.add(new Link("next", Link.GEOJSON, pageUrl(kind, page.nextCursor(), request)));
         }
-        return reply(
+        return request.replyWithin(
+                FeatureSearch.FEATURE_BYTES * page.features().size(),
                 Link.GEOJSON,
                 new Items(
                         "FeatureCollection",

@@ -4,6 +4,7 @@ import static org.harbinger.server.http.Route.Access.APP;
 import static org.harbinger.server.http.Route.Access.OPERATOR;
 
 import com.google.protobuf.ByteString;
+import org.harbinger.server.http.Reply;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -151,7 +152,7 @@ public final class SensorRoutes {
                 .writeTo(request, dryRun ? registry.dryRun()::apply : registry::putAll);
     }
 
-    private SensorState.Page list(Request request) {
+    private Reply list(Request request) {
         Parameters given = request.parameters();
         int limit = given.integer("limit", DEFAULT_PAGE);
         Refusal.require(limit >= 1 && limit <= Registry.MAX_BATCH, "limit", "must be from 1 to 10000");
@@ -178,14 +179,19 @@ public final class SensorRoutes {
                 .anyMatch(one -> one.heartbeatSeconds() + one.readsPerDay() > 0 || one.reach() != Reach.ALWAYS)) {
             CommandVersion.requireIfNamed(request, FIRST_VERSION_WITH_HEARTBEATS);
         }
-        return new SensorState.Page(sensors, page.next(), wasWhole && isWhole());
+        return replyWith(new SensorState.Page(sensors, page.next(), wasWhole && isWhole()), request);
+    }
+
+    /** Half of what was held for each sensor is for its JSON. */
+    private static Reply replyWith(SensorState.Page page, Request request) {
+        return request.replyWithin(LISTED_SENSOR_BYTES / 2 * page.sensors().size(), "application/json", page);
     }
 
     private boolean isWhole() {
         return !new ClosedParts(node.topology()).mayLackSensors();
     }
 
-    private SensorState.Page lookUp(Request request) {
+    private Reply lookUp(Request request) {
         List<String> ids = request.fields().allowOnly(List.of("ids")).texts("ids");
         Refusal.require(ids.size() <= Registry.MAX_BATCH, "ids", "must hold at most 10000 ids");
         request.hold(LISTED_SENSOR_BYTES * ids.size());
@@ -193,8 +199,8 @@ public final class SensorRoutes {
         boolean models = request.parameters().flag("models");
         boolean wasWhole = isWhole();
         List<Registry.Registered> found = registry.getAll(ids, models).join();
-        return new SensorState.Page(
-                found.stream().map(sensor -> stateOf(sensor, models)).toList(), null, wasWhole && isWhole());
+        return replyWith(new SensorState.Page(
+                found.stream().map(sensor -> stateOf(sensor, models)).toList(), null, wasWhole && isWhole()), request);
     }
 
     /** A sensor that was removed within the hour still has its contacts. */

@@ -3,6 +3,9 @@ package org.harbinger.server.routes;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
+import org.harbinger.wire.PieceBuffers;
+import org.harbinger.wire.EncodedSizes;
+import org.harbinger.wire.Format;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -33,13 +36,11 @@ final class WatchStream implements StreamContent {
     /** A point of a polygon or a route, with its share of the prepared shape. */
     private static final long POINT_BYTES = 128;
 
-    /** A row in memory, and once it is encoded. */
-    private static final long ROW_BYTES = 384;
+    /** A row in memory, without its texts. */
+    private static final long ROW_BYTES = 128;
 
-    /** So few rows are small beside {@link #OWN_BYTES}, and counting them would cost more than sending them. */
-    private static final int MOST_UNCOUNTED_ROWS = 8;
-
-    private static final ThreadLocal<Bytes> SCRATCH = ThreadLocal.withInitial(Bytes::new);
+    /** So little is small beside what its connection is charged, and counting it would cost more than sending it. */
+    private static final int MOST_UNCOUNTED_BYTES = 4 << 10;
 
     private final Query query;
     private final WatchRoute.Permit permit;
@@ -98,10 +99,10 @@ final class WatchStream implements StreamContent {
     private void accept(WatchEvent event) {
         permit.requireValid();
         switch (event) {
-            case WatchEvent.Change change -> hold(change.rows(), change.left().size());
+            case WatchEvent.Change change -> hold(change.rows(), change.left());
             case WatchEvent.Status status -> setBlind(!status.complete());
             case WatchEvent.Snapshot snapshot -> {
-                hold(snapshot.answer().rows(), 0);
+                hold(snapshot.answer().rows(), List.of());
                 setBlind(!snapshot.answer().complete());
             }
             case WatchEvent.End end -> throw end.reason();
@@ -114,9 +115,12 @@ final class WatchStream implements StreamContent {
         unsent.add(event);
     }
 
-    private void hold(Rows rows, int left) {
-        long bytes = (rows.size() + left) * ROW_BYTES + 2 * rows.textBytes();
-        if (bytes > MOST_UNCOUNTED_ROWS * ROW_BYTES) {
+    private void hold(Rows rows, List<String> left) {
+        long bytes = (rows.size() + left.size()) * ROW_BYTES
+                + rows.textBytes()
+                + EncodedSizes.ofRows(Format.JSON, query.projection(), rows)
+                + EncodedSizes.ofTexts(left);
+        if (bytes > MOST_UNCOUNTED_BYTES) {
             if (!memory.add(bytes)) {
                 throw Refusal.overloaded();
             }
@@ -158,17 +162,14 @@ final class WatchStream implements StreamContent {
 
     @Override
     public ByteBuf nextPiece(ByteBufAllocator allocator) {
-        Bytes piece = SCRATCH.get();
-        piece.resize(0);
+        PieceBuffers.shared().plain().resize(0);
+        Bytes piece = PieceBuffers.shared().withRoomFor(unsentBytes, false).plain();
         for (WatchEvent event : unsent) {
             WatchEncoder.append(piece, query, event);
         }
         unsent.clear();
         leavingBytes += unsentBytes;
         unsentBytes = 0;
-        if (piece.size() > 4 * PIECE_BYTES) {
-            SCRATCH.remove(); // No budget counts what a loop keeps between pieces.
-        }
         uplink.count(piece.size());
         totals.onBytesSent().accept(piece.size());
         return Unpooled.wrappedBuffer(piece.array(), 0, piece.size());

@@ -77,7 +77,7 @@ public record TileRoute(SearchRoute.Index index) {
 
     private Answer search(Query query, Request request) {
         Answer answer = CompletableFuture.supplyAsync(
-                        () -> index.search(query, request.caller(), request.loop()), request.loop())
+                        () -> index.searchFor(request, query), request.loop())
                 .thenCompose(Function.identity())
                 .join();
         if (!answer.complete()) {
