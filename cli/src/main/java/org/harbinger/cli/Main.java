@@ -77,6 +77,10 @@ public final class Main {
     /** Runs the command, with {@code added} subcommands before its own, and ends the process. */
     public static void run(List<Class<?>> added, String[] args) {
         System.setProperty("io.netty.leakDetection.level", "disabled"); // It takes stack traces all day.
+        if (args.length > 0 && args[0].equals("index")) {
+            // A restarted server may have a new address, and Java would go by the old one for 30 s.
+            System.getProperties().putIfAbsent("sun.net.inetaddr.ttl", "5");
+        }
         Terminal.guardStandardStreams();
         if (Stream.of(args).anyMatch(argument -> argument.contains("\uFFFD"))) {
             // Java has already lost the letters, so two ids could become one.

@@ -1,12 +1,12 @@
 package org.harbinger.runtime;
 
-import java.util.Objects;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -520,8 +520,7 @@ public final class FairQueue {
                 coming = 0;
             }
             if (jobs < MOST_JOBS
-                    && (!isOverloaded(nowNanos)
-                            || steps + coming < times * Math.max(FEWEST_ALLOWED_STEPS, allowed))) {
+                    && (!isOverloaded(nowNanos) || steps + coming < times * Math.max(FEWEST_ALLOWED_STEPS, allowed))) {
                 return true;
             }
             noteOverload(nowNanos);
@@ -568,7 +567,8 @@ public final class FairQueue {
             if (job.isKept && job.ranNanos >= TURN_NANOS) {
                 job.joinLine(nowNanos);
             } else if (job.ranNanos >= LONG_JOB_NANOS
- && (job.ranSteps >= LONG_JOB_STEPS || (sharesWith != null && longLine.jobs.isOverloaded(nowNanos)))) {
+                    && (job.ranSteps >= LONG_JOB_STEPS
+                            || (sharesWith != null && longLine.jobs.isOverloaded(nowNanos)))) {
                 longLine.take(job, nowNanos);
             } else {
                 order.addFirst(job);
@@ -603,8 +603,7 @@ public final class FairQueue {
             if (recentStepNanos > COSTLY_TIMES * usualStepNanos && workNanos() < Burst.TIMEOUT_NANOS) {
                 burst.noteCostlySteps(order.getFirst().sinceNanos, nowNanos);
             }
-            if (burst.isOverload(
-                    jobs, steps, waitNanos, cold ? COLD_WAIT_NANOS : Burst.TIMEOUT_NANOS, nowNanos)) {
+            if (burst.isOverload(jobs, steps, waitNanos, cold ? COLD_WAIT_NANOS : Burst.TIMEOUT_NANOS, nowNanos)) {
                 noteOverload(nowNanos);
             }
         }

@@ -1,6 +1,13 @@
 package org.harbinger.runtime;
 
+import io.netty.util.NetUtil;
+import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -10,6 +17,9 @@ public record HostPort(String host, int port) {
     private static final Pattern NUMBERS_OR_LOCALHOST =
             Pattern.compile("\\[.*|[0-9.]+|.*(localhost|loopback).*", Pattern.CASE_INSENSITIVE);
     private static final int MAX_PORT = 65_535;
+
+    /** Kubernetes's name servers keep an answer for 30 s, and so may each cache on the way. */
+    private static final Duration LONGEST_WAIT = Duration.ofSeconds(90);
 
     /** Throws {@link IllegalArgumentException} if {@code text} is not an address. */
     public static HostPort parse(String text) {
@@ -33,6 +43,46 @@ public record HostPort(String host, int port) {
         boolean hidden = resolved.getAddress().isLoopbackAddress()
                 && !NUMBERS_OR_LOCALHOST.matcher(host).matches();
         return hidden ? new InetSocketAddress(port) : resolved;
+    }
+
+    /**
+     * As {@link #resolve}, but waits up to 90 s until a name stands for an address of this machine. Where a restart brings a new address, as in
+     * Kubernetes, name servers give the old one or none for a while. {@code warn} is told once if it has to wait.
+     */
+    InetSocketAddress resolveOnceOwn(Consumer<String> warn) {
+        boolean isNumber = NetUtil.createInetAddressFromIpAddressString(host) != null;
+        return isNumber ? resolve() : resolveOnceOwn(Duration.ofSeconds(1), this::resolve, warn);
+    }
+
+    InetSocketAddress resolveOnceOwn(Duration pause, Supplier<InetSocketAddress> lookUp, Consumer<String> warn) {
+        long endNanos = System.nanoTime() + LONGEST_WAIT.toNanos();
+        InetSocketAddress found = lookUp.get();
+        if (isOwn(found)) {
+            return found;
+        }
+        String fault = found.isUnresolved()
+                ? " is an unknown name"
+                : " stands for " + found.getAddress().getHostAddress() + ", which is not an address of this machine";
+        warn.accept(host + fault + ". Waiting up to " + LONGEST_WAIT.toSeconds() + " s for that to change.");
+        do {
+            LockSupport.parkNanos(pause.toNanos());
+            found = lookUp.get();
+        } while (!isOwn(found)
+                && endNanos - System.nanoTime() > 0
+                && !Thread.currentThread().isInterrupted());
+        return found;
+    }
+
+    private static boolean isOwn(InetSocketAddress found) {
+        if (found.isUnresolved()) {
+            return false;
+        }
+        try (Socket trial = new Socket()) {
+            trial.bind(new InetSocketAddress(found.getAddress(), 0));
+            return true;
+        } catch (IOException notOwn) {
+            return false;
+        }
     }
 
     @Override

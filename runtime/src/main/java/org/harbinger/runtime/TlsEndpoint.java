@@ -9,6 +9,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Comparator;
 import java.util.Map;
@@ -49,6 +50,7 @@ final class TlsEndpoint implements Endpoint {
     private final AtomicLong waitingBytes = new AtomicLong();
     private final Set<TlsConnection> accepted = ConcurrentHashMap.newKeySet();
     private final Strangers<TlsConnection> strangers = new Strangers<>();
+    private final NameLookups names = new NameLookups(InetAddress::getByName);
     private final Warnings warnings;
 
     private volatile @Nullable Channel listener;
@@ -64,9 +66,9 @@ final class TlsEndpoint implements Endpoint {
         this.warnings = new Warnings(host.clock(), LOG::warn);
     }
 
-    /** Starts to accept connections. Blocks briefly, and may be called on a loop. */
+    /** Starts to accept connections. Blocks briefly, or while a name is not yet this machine's, and may be called on a loop. */
     void listen(HostPort wanted) {
-        InetSocketAddress local = wanted.resolve();
+        InetSocketAddress local = wanted.resolveOnceOwn(LOG::warn);
         if (local.isUnresolved()) {
             throw cannotListen(wanted, new IOException("the host name is unknown"));
         }
@@ -111,6 +113,7 @@ final class TlsEndpoint implements Endpoint {
         if (listening != null && listening.isOpen()) {
             listening.close().awaitUninterruptibly();
         }
+        names.close();
         dialled.values().forEach(TlsConnection::close);
         accepted.forEach(TlsConnection::close);
     }
@@ -194,7 +197,10 @@ final class TlsEndpoint implements Endpoint {
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
                 .handler(initializer(channel -> connection.attach(
                         channel, credentials.dialling(), host.handshakes().enter(0, connection.ended()::isDone))));
-        CompletableFuture.supplyAsync(() -> HostPort.parse(hostPort).resolve(), host.resolver())
+        CompletableFuture.completedFuture(hostPort)
+                .thenApply(HostPort::parse)
+                .thenCompose(named ->
+                        names.addressOf(named.host()).thenApply(found -> new InetSocketAddress(found, named.port())))
                 .thenAccept(remote -> bootstrap.connect(remote).addListener(attempt -> {
                     if (!attempt.isSuccess()) {
                         connection.fail(attempt.cause());

@@ -27,8 +27,8 @@ public final class EncodedSizes {
         if (rows.size() == 0) {
             return 0;
         }
-        long bytes = (long) rows.size() * fixedBytes(format, shown)
-                + (long) idTimes(format) * rows.idEnd(rows.size() - 1);
+        long bytes =
+                (long) rows.size() * fixedBytes(format, shown) + (long) idTimes(format) * rows.idEnd(rows.size() - 1);
         for (int row = 0; shown.hasTexts() && row < rows.size(); row++) {
             bytes += textBytes(format, rows, row);
         }
@@ -43,9 +43,7 @@ public final class EncodedSizes {
 
     /** With its best row. */
     static int ofGroup(Format format, Projection shown, Rows rows, SensorGroup group) {
-        return GROUP_BYTES
-                + (group.key() == null ? 0 : ofText(group.key()))
-                + ofRow(format, shown, rows, group.best());
+        return GROUP_BYTES + (group.key() == null ? 0 : ofText(group.key())) + ofRow(format, shown, rows, group.best());
     }
 
     /** Of a list of strings. */

@@ -51,8 +51,11 @@ class PieceSizesTest {
         Format format = Format.values()[random.nextInt(Format.values().length)];
         Mode mode = List.of(Mode.RELIABLE, Mode.TOP, Mode.GROUPS).get(random.nextInt(3));
         boolean compressed = random.nextBoolean();
-        Query query = queryOf(mode, Projection.USUAL.withFields(
-                List.of(Field.values()).stream().filter(_ -> random.nextBoolean()).toArray(Field[]::new)));
+        Query query = queryOf(
+                mode,
+                Projection.USUAL.withFields(List.of(Field.values()).stream()
+                        .filter(_ -> random.nextBoolean())
+                        .toArray(Field[]::new)));
         Answer answer = answer(random, query, 1 << random.nextInt(12), random.nextInt(3) * 0.5);
 
         AnswerEncoder encoder = new AnswerEncoder(format, query, answer, 0);
@@ -78,7 +81,8 @@ class PieceSizesTest {
         assertThat(shared.plain().array().length + shared.packed().array().length)
                 .isLessThan(3 << 20);
         if (!used.equals(shared)) {
-            assertThat((long) used.plain().array().length + (compressed ? used.packed().array().length : 0))
+            assertThat((long) used.plain().array().length
+                            + (compressed ? used.packed().array().length : 0))
                     .isLessThanOrEqualTo(PieceBuffers.chargeFor(mostBytes, compressed));
         }
         byte[] text = compressed
@@ -108,7 +112,8 @@ class PieceSizesTest {
         String idStart = random.nextBoolean() ? "" : "\"".repeat(Names.MAX_ID_BYTES - 5);
         int keys = random.nextBoolean() ? 4 : Attributes.MAX_KEYS;
         Map<String, String> attributes = new HashMap<>();
-        IntStream.range(0, keys).forEach(key -> attributes.put("k" + key, text(letter, Attributes.MAX_BYTES / keys - 3)));
+        IntStream.range(0, keys)
+                .forEach(key -> attributes.put("k" + key, text(letter, Attributes.MAX_BYTES / keys - 3)));
         Rows rows = new Rows(size);
         List<SensorGroup> groups = new ArrayList<>();
         for (int i = 0; i < size; i++) {
@@ -120,11 +125,21 @@ class PieceSizesTest {
             rows.setReading(row, LONGEST_NUMBER, Long.MAX_VALUE, 1_798_000_000_114L);
             rows.setAgeSeconds(row, Integer.MAX_VALUE - 1);
             rows.setVerifiedUntilNanos(row, 4 * Samples.SECOND_NANOS);
-            rows.setTexts(row, text(letter, Names.MAX_TEXT_BYTES).getBytes(StandardCharsets.UTF_8), Attributes.of(attributes));
+            rows.setTexts(
+                    row,
+                    text(letter, Names.MAX_TEXT_BYTES).getBytes(StandardCharsets.UTF_8),
+                    Attributes.of(attributes));
             rows.setEstimate(row, new ValueEstimate(LONGEST_NUMBER, LONGEST_NUMBER, LONGEST_NUMBER));
             Counts counts = new Counts(verified ? 2_500 : 0, 2_500, 2_500, 2_500);
             groups.add(new SensorGroup(
-                    attributes.get("k0"), 0.1234f, 1234.567, counts, LONGEST_NUMBER, LONGEST_NUMBER, 19_999_999.99, row));
+                    attributes.get("k0"),
+                    0.1234f,
+                    1234.567,
+                    counts,
+                    LONGEST_NUMBER,
+                    LONGEST_NUMBER,
+                    19_999_999.99,
+                    row));
         }
         Answer answer = new Answer(rows.counts(), 2.625, rows, false, List.of(), null, 0);
         return query.mode() == Mode.GROUPS ? answer.withExtras(Extras.NONE.withGroups(groups)) : answer;

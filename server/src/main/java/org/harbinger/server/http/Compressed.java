@@ -4,9 +4,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
-import java.io.OutputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
@@ -36,8 +36,7 @@ final class Compressed {
         }
         ChunkedBody packed = new ChunkedBody(_ -> {});
         pack(reply.content(), packed);
-        return new Reply(reply.status(), reply.headers(), packed)
-                .with(HttpHeaderNames.CONTENT_ENCODING, "gzip");
+        return new Reply(reply.status(), reply.headers(), packed).with(HttpHeaderNames.CONTENT_ENCODING, "gzip");
     }
 
     static byte[] pack(Content plain) {

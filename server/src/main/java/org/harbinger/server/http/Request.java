@@ -1,10 +1,8 @@
 package org.harbinger.server.http;
 
 import io.netty.handler.codec.http.HttpHeaders;
-import io.netty.util.AsciiString;
-import org.harbinger.wire.Json;
-import tools.jackson.core.JacksonException;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.util.AsciiString;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,8 +17,10 @@ import java.util.zip.Checksum;
 import org.harbinger.api.Refusal;
 import org.harbinger.runtime.Loop;
 import org.harbinger.wire.Fields;
+import org.harbinger.wire.Json;
 import org.harbinger.wire.Parameters;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
 
 /** A request that has been matched to a {@link Route} and let in. */
 public final class Request {
@@ -89,7 +89,8 @@ public final class Request {
      * handler holds for it already, it is charged before it grows, so this may refuse the request. Not for the reply to a write.
      */
     public Reply replyWithin(long heldBytes, String mediaType, Object value) {
-        ChunkedBody json = new ChunkedBody(bytes -> hold(bytes > Math.max(heldBytes, Content.PIECE_BYTES) ? Content.PIECE_BYTES : 0));
+        ChunkedBody json = new ChunkedBody(
+                bytes -> hold(bytes > Math.max(heldBytes, Content.PIECE_BYTES) ? Content.PIECE_BYTES : 0));
         try {
             Json.MAPPER.writeValue(json, value);
         } catch (JacksonException e) {

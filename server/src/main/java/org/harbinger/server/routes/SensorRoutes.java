@@ -4,7 +4,6 @@ import static org.harbinger.server.http.Route.Access.APP;
 import static org.harbinger.server.http.Route.Access.OPERATOR;
 
 import com.google.protobuf.ByteString;
-import org.harbinger.server.http.Reply;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +31,7 @@ import org.harbinger.index.audit.ContactAudit;
 import org.harbinger.index.directory.Registry;
 import org.harbinger.index.metadata.ClosedParts;
 import org.harbinger.index.shard.SavedOrders;
+import org.harbinger.server.http.Reply;
 import org.harbinger.server.http.Request;
 import org.harbinger.server.http.Route;
 import org.harbinger.wire.Bodies;
@@ -199,8 +199,10 @@ public final class SensorRoutes {
         boolean models = request.parameters().flag("models");
         boolean wasWhole = isWhole();
         List<Registry.Registered> found = registry.getAll(ids, models).join();
-        return replyWith(new SensorState.Page(
-                found.stream().map(sensor -> stateOf(sensor, models)).toList(), null, wasWhole && isWhole()), request);
+        return replyWith(
+                new SensorState.Page(
+                        found.stream().map(sensor -> stateOf(sensor, models)).toList(), null, wasWhole && isWhole()),
+                request);
     }
 
     /** A sensor that was removed within the hour still has its contacts. */

@@ -76,8 +76,7 @@ public record TileRoute(SearchRoute.Index index) {
     }
 
     private Answer search(Query query, Request request) {
-        Answer answer = CompletableFuture.supplyAsync(
-                        () -> index.searchFor(request, query), request.loop())
+        Answer answer = CompletableFuture.supplyAsync(() -> index.searchFor(request, query), request.loop())
                 .thenCompose(Function.identity())
                 .join();
         if (!answer.complete()) {
