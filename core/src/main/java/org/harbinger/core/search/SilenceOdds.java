@@ -1,6 +1,7 @@
 package org.harbinger.core.search;
 
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A source can be connected and yet deaf, and only a message shows that it is not. So silence is evidence only up to the source's
  * last message, and from there the forecast fades as it does after a reading.
  *
- * <p>{@link #follow} and {@link #deafGateways} belong to the table's writer, and the rest is for any thread.
+ * <p>{@link #heard}, {@link #follow} and {@link #deafGateways} belong to the table's writer, and the rest is for any thread.
  */
 public final class SilenceOdds implements Odds {
     /** What {@link #renewalMillis} gives for a sensor whose silence does not count. */
@@ -80,6 +81,9 @@ public final class SilenceOdds implements Odds {
     private volatile Long2ObjectMap<SourceHealth> healths = Long2ObjectMaps.emptyMap();
     private long surveyedMillis;
 
+    /** By the same key, the time of each source's last value since that survey. */
+    private final Long2LongOpenHashMap heardSinceSurvey = new Long2LongOpenHashMap();
+
     public SilenceOdds(SensorTable table, UplinkSchedules pushes, Models models) {
         this.table = table;
         this.pushes = pushes;
@@ -104,13 +108,21 @@ public final class SilenceOdds implements Odds {
         return announces(table, pushes, slot, atMillis);
     }
 
+    /** Call it when a sensor with a heartbeat has pushed a value. Surveys are too far apart to show whether its source is quiet. */
+    public void heard(int slot) {
+        heardSinceSurvey.mergeLong(SourceHealth.keyOf(table, pushes, slot), pushes.lastMillis(slot), Math::max);
+    }
+
     /** Takes up what the sources have stated. Call it about once a second. Returns whether it has surveyed their sensors too. */
     public boolean follow(Statements stated, long maxAgeMillis, long nowMillis) {
         if (!table.mayHave(SensorTable.LISTENED)) {
+            heardSinceSurvey.clear();
             return false;
         }
-        boolean surveys = Math.abs(nowMillis - surveyedMillis) >= SURVEY_MILLIS;
+        boolean surveys = Math.abs(nowMillis - surveyedMillis) >= SURVEY_MILLIS
+                || !healths.keySet().containsAll(heardSinceSurvey.keySet());
         if (surveys) {
+            heardSinceSurvey.clear();
             healths = SourceHealth.survey(table, pushes, nowMillis);
             surveyedMillis = nowMillis;
         }
@@ -120,9 +132,8 @@ public final class SilenceOdds implements Odds {
             SourceHealth health = entry.getValue();
             Coverage coverage = stated.of(gateways.get(health.gateway()), health.source());
             if (coverage != null && isCurrent(coverage, nowMillis)) {
-                next.put(
-                        entry.getLongKey(),
-                        new Source(coverage, health, nowMillis - health.lastPushMillis() > maxAgeMillis));
+                long lastMillis = Math.max(health.lastPushMillis(), heardSinceSurvey.get(entry.getLongKey()));
+                next.put(entry.getLongKey(), new Source(coverage, health, nowMillis - lastMillis > maxAgeMillis));
             }
         }
         sources = next;
