@@ -35,8 +35,8 @@ public final class TouchedPlaces implements LongPredicate {
 
     private static final long REGISTRATION = 1;
 
-    /** The upper half of an id's key. As a float it is NaN, and so no place's. */
-    private static final long ID = -1L << Integer.SIZE;
+    /** The top ten bits of an id's key, above its hash. As a float its upper half is not finite, and so no place's. */
+    private static final long ID = -1L << (Long.SIZE - 10);
 
     /** The same for either half of a value. */
     private static final long VALUE = ID << 1;
@@ -205,7 +205,7 @@ public final class TouchedPlaces implements LongPredicate {
         return (keys[at + 1] & OLD) != 0;
     }
 
-    /** One number for the keys of a sensor's place and id, since two ids may have one key. */
+    /** One number for the keys of a sensor's place and id. */
     static long sensorKey(long place, long id) {
         return HashCommon.mix(place) ^ (id & ~OLD);
     }
@@ -215,8 +215,13 @@ public final class TouchedPlaces implements LongPredicate {
                 | (Integer.toUnsignedLong(Float.floatToRawIntBits((float) lon)) & ~REGISTRATION);
     }
 
+    /** It has 53 bits of a hash. Ids as alike as "Aa" and "BB" have one {@link String#hashCode}, and a place may have thousands. */
     static long key(String id) {
-        return ID | Integer.toUnsignedLong(id.hashCode() << 1);
+        long hash = HashCommon.mix((long) id.length());
+        for (int i = 0; i < id.length(); i++) {
+            hash = HashCommon.murmurHash3(hash ^ id.charAt(i));
+        }
+        return ID | (hash & ~OLD);
     }
 
     private static boolean isPlace(long key) {

@@ -83,6 +83,16 @@ class TouchedPlacesTest {
     }
 
     @Test
+    void norOneWhoseIdHasTheSameHashCode() {
+        int busy = table.add(Sensor.of("bay-Aa", "parking-bay", "g", 51.5, -0.12), 1);
+        int quiet = table.add(Sensor.of("bay-BB", "parking-bay", "g", 51.5, -0.12), 1);
+        Command.Builder command = Command.newBuilder();
+        command.getObserveBuilder().addPushesBuilder().setId("bay-Aa");
+
+        assertThat((IntPredicate) doubts(command)::has).accepts(busy).rejects(quiet);
+    }
+
+    @Test
     void theKeysHoldEachValueExactlyUnlessItIsOutdated() {
         int slot = table.add(Sensor.of("s", "river-gauge", "g", 51.5, -0.12), 1);
         Command.Builder command = Command.newBuilder();
