@@ -93,7 +93,7 @@ final class FeedTap {
         }
     }
 
-    /** Call it before anything that may give a sensor a reading or end the wait of its push, and {@link #end} afterwards. */
+    /** Only {@link SensorChanges} calls this and {@link #end}. */
     void begin(int changedSlot) {
         if (log() == null || depth++ > 0) {
             return;
@@ -168,20 +168,16 @@ final class FeedTap {
         noteShown();
     }
 
-    /** For a change that the sensor had no part in. */
-    void end() {
-        if (depth > 0 && --depth == 0) {
-            settleWaiting();
-        }
-    }
-
-    /** For a push or an answer, which came at that time. */
-    void end(Source source, long heardMillis) {
+    /** For a push or an answer, which came at that time. {@code source} is null if the sensor had no part in the change. */
+    void end(@Nullable Source source, long heardMillis) {
         if (depth == 0 || --depth > 0) {
             return;
         }
         boolean waitedBefore = stillWaits();
         settleWaiting();
+        if (source == null) {
+            return;
+        }
         Observation seen = said;
         if (seen != null && state.pushNumbers.isWaiting(slot) && !waitedBefore && isNewestValue(seen)) {
             return; // It is the one that waits now.

@@ -39,7 +39,7 @@ final class ImpossibleValues {
         Kind kind = state.contents.kind();
         SensorTable table = state.table;
         if (table.seq(slot) != 0 && !kind.accepts(table.value(slot), capacity)) {
-            forgetReading(state, slot, capacity);
+            SensorChanges.forget(state, slot, () -> forgetReading(state, slot, capacity));
         } else if (state.kindSpec.getJudgesModels()) {
             // An uploaded history, or the model in a backup, can end in a value that no reading here has had.
             double last = state.contents.forecaster().lastValue(slot);
@@ -58,10 +58,14 @@ final class ImpossibleValues {
                 && lastMillis > state.table.takenAtMillis(slot)
                 && state.contents.kind().accepts(last, capacity);
         boolean waiting = state.pushNumbers.isWaiting(slot);
+        boolean hasHadALine = state.pushNumbers.hasWaitingHadALine(slot);
         state.forgetReadings(slot);
         if (keepsLast) {
             forecaster.observe(slot, last, lastMillis);
             state.pushNumbers.setWaiting(slot, waiting);
+            if (hasHadALine) {
+                state.pushNumbers.noteWaitingHasHadALine(slot);
+            }
         }
     }
 }

@@ -65,13 +65,14 @@ final class PushMemory {
     }
 
     private Recall recall() {
-        boolean isBeyondAll = stated.takenMillis() > lastMillis;
+        // That spares most pushes the search. A statement may have been taken without becoming the last or the latest.
+        boolean isBeyondAll = stated.takenMillis() > lastMillis && stated.isUsable() && push.getAsOfMs() == 0;
         boolean isAmongLatest = false;
         for (StatedPush one : latestBefore) {
             isBeyondAll &= stated.takenMillis() > one.takenMillis();
             isAmongLatest |= one.lineMillis() == stated.lineMillis() && StatedPush.isSame(one.value(), stated.value());
         }
-        if (isBeyondAll && stated.isUsable()) {
+        if (isBeyondAll) {
             return Recall.NOTHING;
         }
         Recall recent = state.recentPushes.recall(slot, stated.lineMillis(), stated.value());
@@ -80,8 +81,7 @@ final class PushMemory {
 
     /** All that shows a repeat of a push from before cluster version 11. */
     private boolean repeatsNewest() {
-        return latestBefore.isEmpty()
-                && newestBefore != null
+        return newestBefore != null
                 && newestBefore.source() == Source.PUSHED
                 && stated.takenMillis() == lastMillis
                 && newestBefore.says(stated.value());

@@ -48,9 +48,10 @@ public final class Readings {
 
     static void learnAnswer(ShardState state, int slot, Close close, OpenCharge charge) {
         if (state.saferRules()) {
-            state.feed.begin(slot);
-            state.replaced.around(state, slot, () -> takeAnswer(state, slot, close, charge));
-            state.feed.end(FeedReading.Source.READ, charge.getChargedAtMs());
+            var _ = SensorChanges.hear(state, slot, FeedReading.Source.READ, charge.getChargedAtMs(), () -> {
+                takeAnswer(state, slot, close, charge);
+                return true;
+            });
         } else {
             OldRules.learnAnswer(state, slot, close, charge);
         }

@@ -173,9 +173,7 @@ final class Registrar {
             if (!sameCapacity) {
                 state.contents.forecaster().forgetChances(slot);
             }
-            state.feed.begin(slot);
-            state.forgetImpossibleReading(slot);
-            state.feed.end();
+            SensorChanges.edit(state, slot, () -> state.forgetImpossibleReading(slot));
             state.followGateway(slot);
             table.setFlag(slot, SensorTable.FROZEN, false);
         } else {
@@ -475,9 +473,7 @@ final class Registrar {
         } catch (Refusal | IllegalArgumentException problem) {
             return invalid(problem);
         }
-        state.feed.begin(slot);
-        Histories.take(state, slot, model, upload.getOrder(), sparesUndated);
-        state.feed.end();
+        SensorChanges.edit(state, slot, () -> Histories.take(state, slot, model, upload.getOrder(), sparesUndated));
         state.modelVersions.set(slot, upload.getVersion());
         return RowResult.newBuilder().setModelVersion(upload.getVersion()).build();
     }

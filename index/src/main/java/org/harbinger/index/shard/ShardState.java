@@ -433,10 +433,12 @@ public final class ShardState {
     }
 
     void keepOnlyHabits(int slot) {
-        pushNumbers.setWaiting(slot, false);
-        pushNumbers.setLastReport(slot, null);
-        Forecaster forecaster = contents.forecaster();
-        forecaster.importModel(slot, Habits.alone(contents.kind(), forecaster.exportModel(slot)));
+        SensorChanges.forget(this, slot, () -> {
+            pushNumbers.setWaiting(slot, false);
+            pushNumbers.setLastReport(slot, null);
+            Forecaster forecaster = contents.forecaster();
+            forecaster.importModel(slot, Habits.alone(contents.kind(), forecaster.exportModel(slot)));
+        });
     }
 
     /** Marks whether a slot's gateway can be reached. */

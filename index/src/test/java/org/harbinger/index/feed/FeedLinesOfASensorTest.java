@@ -6,12 +6,15 @@ import java.time.Duration;
 import java.util.List;
 import org.harbinger.api.Answer;
 import org.harbinger.api.FeedReading;
+import org.harbinger.api.Kind;
 import org.harbinger.api.PushedReading;
 import org.harbinger.api.Sensor;
 import org.harbinger.api.WireNames;
 import org.harbinger.index.TestCluster;
 import org.harbinger.protocol.Radio.Reply;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What each thing that a sensor can say adds to the feed. */
 class FeedLinesOfASensorTest {
@@ -136,6 +139,28 @@ class FeedLinesOfASensorTest {
         assertThat(lines()).containsExactly("2 20 push ok");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soIsOneThatASmallerCapacityOrANewFaultCodeRulesOut(boolean byCapacity) {
+        cluster.replyDelay = Duration.ofSeconds(8);
+        cluster.reply = Reply.NONE;
+        var _ = cluster.startSearch("s0", TestCluster.verifying(dock));
+        cluster.runSeconds(1);
+        push(value(99, now() - 20));
+        if (byCapacity) {
+            cluster.await(cluster.registry()
+                    .put(new Sensor(dock.id(), dock.kind(), dock.gateway(), dock.lat(), dock.lon(), "", 5, 30, false)));
+        } else {
+            Kind kind = Kind.BIKE_DOCK;
+            cluster.await(cluster.admin()
+                    .putKind(new Kind(
+                            kind.name(), kind.unit(), kind.family(), kind.min(), kind.max(), null, List.of(99.0))));
+        }
+        cluster.runSeconds(20);
+
+        assertThat(lines()).containsExactly("- 99 push ok");
+    }
+
     @Test
     void anAnswerThatDisputesAPushIsGivenAsInDoubt() {
         cluster.replyDelay = Duration.ofSeconds(3);
@@ -180,6 +205,19 @@ class FeedLinesOfASensorTest {
         push(pushes);
 
         assertThat(lines()).containsExactly("1 4 push ok", "- 20 push ok late", "- - push ok late", "- 4 push ok late");
+    }
+
+    @Test
+    void aClosureThatALaterStatementHasOvertakenHasOneLine() {
+        long at = now();
+        push(value(3, at - 900), PushedReading.reopened(dock.id(), at - 700), value(4, at - 800));
+        push(PushedReading.unknown(dock.id(), at - 2_000).asOf(at - 100));
+        PushedReading closure = PushedReading.outOfService(dock.id(), at - 500).asOf(at - 500);
+        push(closure, closure, closure);
+
+        assertThat(reader.catchUp().readings)
+                .filteredOn(line -> line.takenAtMillis() == at - 500)
+                .hasSize(1);
     }
 
     @Test
