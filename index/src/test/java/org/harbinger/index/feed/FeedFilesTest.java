@@ -12,6 +12,7 @@ import org.harbinger.api.PushedReading;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.admin.ClusterStatus.Health;
+import org.harbinger.knownbugs.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -86,7 +87,7 @@ class FeedFilesTest {
         IntStream.range(0, 12).forEach(_ -> pushRound(city));
         cluster.runSeconds(20);
         List<String> servers = cluster.running();
-        servers.forEach(server -> cluster.sim.network().thin(cluster.machine(server), 300_000));
+        servers.forEach(server -> cluster.machine(server).disk().slow(Duration.ofMillis(150)));
 
         for (String server : servers) {
             cluster.machine(server).crash();
@@ -97,6 +98,8 @@ class FeedFilesTest {
                 cluster.runSeconds(1);
                 assertThat(++seconds).isLessThan(300);
             } while (cluster.status().health() != Health.HEALTHY);
+            assertThat(cluster.node(server).feed().lackingChunks()).isZero();
+            assertThat(cluster.machine(server).disk().usedBytes()).isGreaterThan(12_000_000);
         }
 
         assertHasAcknowledged(city);
@@ -173,6 +176,23 @@ class FeedFilesTest {
         FeedCity.Reader reader = city.reader(null).catchUp();
         assertThat(reader.gaps).isEmpty();
         assertThat(reader.names()).hasSizeBetween(city.pushed.size() / 2, city.pushed.size() - 1);
+    }
+
+    @Test
+    @KnownBug(
+            value = "a quiet shard cannot log that its clock has moved: journal/bugs/full-disk-stops-feed.md",
+            failsWith = "full or failing")
+    void aLoneServerWithAFullDiskStillGivesWhatItSaved() {
+        TestCluster cluster = new TestCluster(9, 1);
+        FeedCity city = new FeedCity(cluster, 2);
+        FeedCity.Reader reader = city.reader(null).catchUp();
+        city.push(1);
+        cluster.runSeconds(20);
+
+        cluster.machine("s0").disk().setFull(true);
+        cluster.runSeconds(20);
+
+        reader.catchUp().assertHasAll();
     }
 
     private static List<String> statesOf(TestCluster cluster, List<String> servers) {
