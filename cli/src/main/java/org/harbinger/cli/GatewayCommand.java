@@ -1,5 +1,6 @@
 package org.harbinger.cli;
 
+import java.util.concurrent.atomic.AtomicReference;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HexFormat;
@@ -136,9 +137,13 @@ final class GatewayCommand implements Callable<Integer> {
         CoverageStatements coverages =
                 new CoverageStatements(coverage -> pusher.cover(gateway, coverage), RealHost.CLOCK);
         Broker broker = BadUsage.unlessUnderstood(() -> mqtt.broker(sourceTrusted));
-        Function<String, List<Quantity>> quantities = quantitiesOfDevice();
+        WatchedFile<Map<String, List<Quantity>>> list = senders();
+        Function<String, List<Quantity>> quantities = quantitiesOfDevice(list);
         try (MqttBridge bridge = new MqttBridge(
                 BadUsage.unlessUnderstood(() -> mqtt.reader(quantities)), uploader, coverages, RealHost.CLOCK)) {
+            if (list != null) {
+                breakCoverageAtLosses(list, bridge);
+            }
             uploader.awaitCluster();
             bridge.connect(
                     broker,
@@ -155,15 +160,31 @@ final class GatewayCommand implements Callable<Integer> {
         }
     }
 
-    private Function<String, List<Quantity>> quantitiesOfDevice() throws IOException {
+    private @Nullable WatchedFile<Map<String, List<Quantity>>> senders() throws IOException {
         if (devices == null) {
+            return null;
+        }
+        Source source = reading.source(devices);
+        return new WatchedFile<>(devices, () -> replies.readSenders(source));
+    }
+
+    private Function<String, List<Quantity>> quantitiesOfDevice(@Nullable WatchedFile<Map<String, List<Quantity>>> list) {
+        if (list == null) {
             ReplyFormat format = replies.format();
             return device -> List.of(new Quantity(reading.idPrefix + device, format));
         }
-        Source source = reading.source(devices);
-        WatchedFile<Map<String, List<Quantity>>> list = new WatchedFile<>(devices, () -> replies.readSenders(source));
-        list.watch(_ -> {});
         return device -> list.contents().getOrDefault(device, List.of());
+    }
+
+    /** The messages of a sensor that leaves the list, or whose row changes, may go unheard. New rows cost the others nothing. */
+    private static void breakCoverageAtLosses(WatchedFile<Map<String, List<Quantity>>> list, MqttBridge bridge) {
+        AtomicReference<Map<String, List<Quantity>>> last = new AtomicReference<>(list.contents());
+        list.watch(next -> {
+            if (!last.getAndSet(next).entrySet().stream()
+                    .allMatch(device -> next.getOrDefault(device.getKey(), List.of()).containsAll(device.getValue()))) {
+                bridge.breakCoverage();
+            }
+        });
     }
 
     private void followFeed(GbfsOptions gbfs, HarbingerClient client) throws IOException, InterruptedException {

@@ -70,6 +70,11 @@ final class ArrivalTimes {
         }
     }
 
+    /** The date of the sensor's last message, or 0. */
+    synchronized long lastMillis(String sensor) {
+        return lastMillis(sensor, clock.wallMillis());
+    }
+
     /** Zero if there is none. A clock that has been set back must not leave the dates in the future. */
     private long lastMillis(String sensor, long nowMillis) {
         long millis = recent.getOrDefault(sensor, NONE).millis;

@@ -81,6 +81,9 @@ final class Connection extends SimpleChannelInboundHandler<Packet> {
         if (state == BrokerQueue.State.EMPTY_AFTER_OVERFLOW) {
             overflowMillis = clock.wallMillis();
         }
+        if (subscribedMillis > 0) {
+            receiver.answered(pings.earliestMillis(), state != BrokerQueue.State.MAY_HOLD_MORE);
+        }
         long sinceMillis = Math.max(subscribedMillis, overflowMillis);
         if (state == BrokerQueue.State.EMPTY && 0 < subscribedMillis && sinceMillis <= pings.earliestMillis()) {
             receiver.heard(new Coverage(sinceMillis, pings.earliestMillis()));

@@ -1,5 +1,7 @@
 package org.harbinger.gateway.mqtt;
 
+import java.util.Arrays;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,8 +21,18 @@ record Message(
     /** An origin is kept with each reading that waits, and a topic may have 64 KiB. */
     private static final int MOST_TOPIC_CHARS = 160;
 
+    /** What may be kept of it once it has been read. A hash stands for its body. */
+    Message brief() {
+        byte[] hash = ByteBuffer.allocate(Integer.BYTES).putInt(Arrays.hashCode(body)).array();
+        return new Message(shortTopic(), hash, retained, earliestMillis, acknowledge);
+    }
+
     /** What the log calls it. */
     String origin() {
-        return "The message on " + topic.substring(0, Math.min(topic.length(), MOST_TOPIC_CHARS));
+        return "The message on " + shortTopic();
+    }
+
+    private String shortTopic() {
+        return topic.substring(0, Math.min(topic.length(), MOST_TOPIC_CHARS));
     }
 }

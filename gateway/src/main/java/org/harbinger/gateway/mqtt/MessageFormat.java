@@ -38,6 +38,9 @@ public enum MessageFormat {
     /** The message is the payload. */
     JSON("#", "/id", "", "", "", "/taken_at");
 
+    /** LoRaWAN counts frames in 32 bits. */
+    private static final long HIGHEST_FRAME = 0xffff_ffffL;
+
     private final String usualTopic;
     private final String usualIdPath;
     private final String payloadPath;
@@ -71,16 +74,13 @@ public enum MessageFormat {
     }
 
     /**
-     * Whether it is a frame that can hold a measurement. A network server runs the device's codec on the others too, and a codec that does
+     * Whether a LoRaWAN event is a frame that can hold a measurement. A network server runs the device's codec on the others too, and a codec that does
      * not look at the port makes zeros of them.
      *
      * @param ports those that the operator has named, if any
      * @throws Unusable if it cannot, and the operator may have expected it to
      */
     boolean mayHoldMeasurement(JsonNode message, Set<Integer> ports) throws Unusable {
-        if (this == JSON) {
-            return true;
-        }
         // Joins and other events have no port, and port 0 has only MAC commands.
         int port = message.at(portPath).asInt(0);
         if (port == 0 || (!ports.isEmpty() && !ports.contains(port))) {
@@ -114,9 +114,7 @@ public enum MessageFormat {
 
     /** The earliest of the wrapper's times, since a radio gateway's clock may be wrong, and an error must not make a reading fresher. */
     OptionalLong timeOf(JsonNode message) throws Unusable {
-        OptionalLong millis = timePaths.stream()
-                .flatMapToLong(path -> JsonValues.unixMillis(message.at(path)).stream())
-                .min();
+        OptionalLong millis = earliestOf(message);
         if (millis.isEmpty()
                 && (this != JSON || !message.at(timePaths.getFirst()).isMissingNode())) {
             throw new Unusable("has no Unix time, or RFC 3339 time with an offset, at " + timePaths.getFirst());
@@ -124,27 +122,40 @@ public enum MessageFormat {
         return millis;
     }
 
-    /** Null unless it is a LoRaWAN uplink. Both servers may leave out a count of 0. */
-    FrameLoss.@Nullable Frame frameOf(JsonNode message) {
-        if (this == JSON || !message.has(this == TTS ? "uplink_message" : "rxInfo")) {
-            return null;
-        }
-        return new FrameLoss.Frame(
-                JsonValues.id(message.at(this == TTS ? "/end_device_ids/dev_addr" : "/devAddr")),
-                message.at(this == TTS ? "/uplink_message/f_cnt" : "/fCnt").asLong(0));
+    private OptionalLong earliestOf(JsonNode message) {
+        return timePaths.stream()
+                .flatMapToLong(path -> JsonValues.unixMillis(message.at(path)).stream())
+                .min();
     }
 
-    /** Null unless the message has a network server's time beside the radio gateway's. */
-    UplinkTimes.@Nullable Uplink uplinkOf(JsonNode message) throws Unusable {
-        OptionalLong receivedMillis =
-                this == CHIRPSTACK ? JsonValues.unixMillis(message.at(timePaths.getLast())) : OptionalLong.empty();
-        return receivedMillis.isEmpty()
-                ? null
-                : new UplinkTimes.Uplink(
-                        timeOf(message).orElseThrow(),
-                        receivedMillis.getAsLong(),
-                        JsonValues.id(message.path("devAddr")),
-                        (long) JsonValues.number(message.path("fCnt")));
+    /** Null unless it is a LoRaWAN uplink with a time. Both servers may leave out a count of 0. */
+    Uplinks.@Nullable Uplink uplinkOf(JsonNode message) {
+        boolean isUplink = this == TTS
+                ? message.has("uplink_message")
+                : this == CHIRPSTACK && (message.has("rxInfo") || message.has("fCnt") || message.has("fPort"));
+        OptionalLong earliestMillis = earliestOf(message);
+        if (!isUplink || earliestMillis.isEmpty()) {
+            return null;
+        }
+        String address = JsonValues.id(message.at(this == TTS ? "/end_device_ids/dev_addr" : "/devAddr"));
+        double count = JsonValues.number(message.at(this == TTS ? "/uplink_message/f_cnt" : "/fCnt"));
+        long frame = 0 <= count && count <= HIGHEST_FRAME ? (long) count : 0;
+        long millis = earliestMillis.getAsLong();
+        return this == TTS
+                ? new Uplinks.Uplink(Math.min(millis, radioMillis(message).orElse(millis)), millis, address, frame)
+                : new Uplinks.Uplink(
+                        millis,
+                        JsonValues.unixMillis(message.at(timePaths.getLast())).orElse(0),
+                        address,
+                        frame);
+    }
+
+    /** The radio gateways of one message all forwarded it within a second. So if the times that they give differ, the earlier clocks are slow. */
+    private static OptionalLong radioMillis(JsonNode message) {
+        JsonNode uplink = message.path("uplink_message");
+        return Stream.concat(uplink.path("rx_metadata").valueStream(), Stream.of(uplink.path("settings")))
+                .flatMapToLong(heard -> JsonValues.unixMillis(heard.path("time")).stream())
+                .max();
     }
 
     /** The payload, with each object of the wrapper that a path leads into, unless the payload has a member of that name. */

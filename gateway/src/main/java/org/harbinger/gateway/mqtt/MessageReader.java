@@ -60,6 +60,10 @@ public final class MessageReader {
             return new Sample(sensor, value, sentMillis, ageMillis, millis, form);
         }
 
+        boolean isDated() {
+            return sentMillis.isPresent();
+        }
+
         boolean isUnknown() {
             return form == Form.UNKNOWN;
         }
@@ -71,8 +75,7 @@ public final class MessageReader {
         }
     }
 
-    private final UplinkTimes uplinkTimes = new UplinkTimes();
-    private final FrameLoss frames = new FrameLoss();
+    private final Uplinks uplinks = new Uplinks();
     private final MessageFormat format;
     private final List<TopicPattern> topics;
     private final JsonPointer idPath;
@@ -95,32 +98,46 @@ public final class MessageReader {
 
     /** A sample's {@code as_of}. One that a late uplink may have to put in doubt needs one too. */
     long asOfMillis(Sample sample, long takenMillis) {
-        return format == MessageFormat.CHIRPSTACK && !sample.isUnknown() ? Math.max(sample.asOfMillis, takenMillis) : 0;
+        return format != MessageFormat.JSON && !sample.isUnknown() ? Math.max(sample.asOfMillis, takenMillis) : 0;
     }
 
     /** The share of uplinks that the devices' frame counters show to have been lost. */
     double frameLoss() {
-        return frames.share();
+        return uplinks.lostShare();
+    }
+
+    /** A network server dates each uplink. */
+    boolean mayLackTimes() {
+        return format == MessageFormat.JSON;
     }
 
     List<String> filters() {
         return topics.stream().map(TopicPattern::filter).toList();
     }
 
-    /** Tells {@code problems} of each part that cannot be used, in the words of {@link Unusable}, and still gives the others. */
     List<Sample> read(Message message, Consumer<String> problems) {
+        return read(message, problems, () -> {});
+    }
+
+    /**
+     * Tells {@code problems} of each part that cannot be used, in the words of {@link Unusable}, and still gives the others.
+     *
+     * @param onLoss runs if the message may have a sensor's new value, and does not show whose or when
+     */
+    List<Sample> read(Message message, Consumer<String> problems, Runnable onLoss) {
         Optional<TopicPattern> pattern =
                 topics.stream().filter(topic -> topic.matches(message.topic())).findFirst();
         byte[] body = message.body();
         if (body != null && body.length == 0) {
             return List.of(); // It only clears a retained message.
         }
+        if (pattern.isEmpty()) {
+            problems.accept(
+                    "matches no --topic; the broker keeps each subscription that was ever made under this --client-id");
+            return List.of();
+        }
+        Optional<String> named = pattern.get().idIn(message.topic());
         try {
-            if (pattern.isEmpty()) {
-                throw new Unusable(
-                        "matches no --topic; the broker keeps each subscription that was ever made under this --client-id");
-            }
-            Optional<String> named = pattern.get().idIn(message.topic());
             JsonNode root;
             try {
                 root = Payload.parse(whole(body));
@@ -135,18 +152,46 @@ public final class MessageReader {
                 throw new Unusable(
                         "has no id at " + idPath + "; check --format, give --id-path, or put {id} in --topic");
             }
-            FrameLoss.Frame frame = format.frameOf(root);
-            if (frame != null && !message.retained()) {
-                frames.note(device, frame);
-            }
-            if (!format.mayHoldMeasurement(root, ports)) {
-                return List.of();
-            }
-            UplinkTimes.Uplink uplink = format.uplinkOf(root);
-            return eachSensor(device, problems, (quantity, report) -> sampleIn(root, uplink, quantity, report));
+            return format == MessageFormat.JSON
+                    ? eachSensor(device, problems, (quantity, report) -> plainSampleIn(root, quantity, report))
+                    : samplesOfUplink(device, root, problems);
         } catch (Unusable why) {
             problems.accept(why.getMessage());
+            onLoss.run();
             return List.of();
+        }
+    }
+
+    /** An uplink that was lost may have had a value, so the next one leaves a doubt for each sensor of which it says nothing. */
+    private List<Sample> samplesOfUplink(String device, JsonNode root, Consumer<String> problems) throws Unusable {
+        boolean hasMeasurement = mayHoldMeasurement(root, problems);
+        Uplinks.Uplink uplink = format.uplinkOf(root);
+        if (uplink == null) {
+            if (hasMeasurement) {
+                var _ = format.timeOf(root); // It names what is missing.
+            }
+            return List.of();
+        }
+        Uplinks.Place place = uplinks.place(device, uplink);
+        OptionalLong sentMillis = OptionalLong.of(place.dateMillis());
+        if (!hasMeasurement && place.missedBefore() == 0) {
+            return List.of();
+        }
+        return eachSensor(device, problems, (quantity, report) -> {
+            Optional<Sample> sample =
+                    hasMeasurement ? uplinkSampleIn(root, uplink, place, quantity, report) : Optional.empty();
+            return sample.isEmpty() && place.missedBefore() > 0
+                    ? Optional.of(Sample.unknown(quantity.sensor, sentMillis))
+                    : sample;
+        });
+    }
+
+    private boolean mayHoldMeasurement(JsonNode root, Consumer<String> problems) {
+        try {
+            return format.mayHoldMeasurement(root, ports);
+        } catch (Unusable skipped) {
+            problems.accept(skipped.getMessage());
+            return false;
         }
     }
 
@@ -158,11 +203,10 @@ public final class MessageReader {
     }
 
     private List<Sample> eachSensor(
-            String device, Consumer<String> problems, BiFunction<Quantity, Consumer<Unusable>, Optional<Sample>> reader)
-            throws Unusable {
+            String device, Consumer<String> problems, BiFunction<Quantity, Consumer<Unusable>, Optional<Sample>> reader) {
         List<Quantity> quantities = quantitiesOfDevice.apply(device);
         if (quantities.isEmpty()) {
-            throw new Unusable("is from device " + device + ", which the device list lacks");
+            problems.accept("is from device " + device + ", which the device list lacks");
         }
         List<Sample> samples = new ArrayList<>(quantities.size());
         for (Quantity quantity : quantities) {
@@ -189,39 +233,47 @@ public final class MessageReader {
     }
 
     /** Empty if the message says nothing of this sensor. */
-    private Optional<Sample> sampleIn(
-            JsonNode root, UplinkTimes.@Nullable Uplink uplink, Quantity quantity, Consumer<Unusable> problems) {
+    private Optional<Sample> plainSampleIn(JsonNode root, Quantity quantity, Consumer<Unusable> problems) {
+        Payload payload = new Payload(withoutWrapper(root, quantity), quantity.format);
         OptionalLong sentMillis = OptionalLong.empty();
-        Payload payload =
-                format == MessageFormat.JSON ? new Payload(withoutWrapper(root, quantity), quantity.format) : null;
         try {
-            sentMillis = uplink == null
-                    ? format.timeOf(root)
-                    : OptionalLong.of(uplinkTimes.dateMillis(quantity.sensor, uplink));
-            if (payload == null) {
-                payload = new Payload(format.payloadFor(root, quantity.format), format.withinPayload(quantity.format));
-            }
+            sentMillis = format.timeOf(root);
+            return Optional.of(sampleOf(quantity.sensor, payload, sentMillis));
+        } catch (Unusable why) {
+            problems.accept(why);
+            return doubtOf(quantity, payload, sentMillis);
+        }
+    }
+
+    /** Empty if the uplink says nothing of this sensor. */
+    private Optional<Sample> uplinkSampleIn(
+            JsonNode root, Uplinks.Uplink uplink, Uplinks.Place place, Quantity quantity, Consumer<Unusable> problems) {
+        OptionalLong sentMillis = OptionalLong.of(place.dateMillis());
+        Payload payload = null;
+        try {
+            payload = new Payload(format.payloadFor(root, quantity.format), format.withinPayload(quantity.format));
             Sample sample = sampleOf(quantity.sensor, payload, sentMillis);
+            if (place.order() == Uplinks.Order.UNSURE && payload.takenMillis().isEmpty()) {
+                throw new Unusable("has a lower frame count than the uplink before it, so either may be the later");
+            }
             boolean isDatedByUplink = sample.sentMillis.equals(sentMillis) && sample.ageMillis == 0;
             // A fault counts only if it is as of a later time than the value before it.
             return Optional.of(
-                    uplink != null
-                                    && !uplinkTimes.isSurelyOvertaken(quantity.sensor, uplink)
-                                    && (Double.isNaN(sample.value) || isDatedByUplink)
+                    place.order() == Uplinks.Order.MAY_BE_NEWEST && (Double.isNaN(sample.value) || isDatedByUplink)
                             ? sample.asOf(uplink.receivedMillis())
                             : sample);
         } catch (Unusable why) {
             problems.accept(why);
-            if (payload == null) {
-                // Without a network's time it is no uplink, but perhaps a command to the device.
-                return sentMillis.isEmpty()
-                        ? Optional.empty()
-                        : Optional.of(Sample.unknown(quantity.sensor, sentMillis));
-            }
-            return payload.speaksOfValue()
-                    ? Optional.of(Sample.unknown(quantity.sensor, earliestOf(payload, sentMillis)))
-                    : Optional.empty();
+            return payload == null
+                    ? Optional.of(Sample.unknown(quantity.sensor, sentMillis))
+                    : doubtOf(quantity, payload, sentMillis);
         }
+    }
+
+    private static Optional<Sample> doubtOf(Quantity quantity, Payload payload, OptionalLong sentMillis) {
+        return payload.speaksOfValue()
+                ? Optional.of(Sample.unknown(quantity.sensor, earliestOf(payload, sentMillis)))
+                : Optional.empty();
     }
 
     /** An unusable record from a device's log says nothing against the values since. */

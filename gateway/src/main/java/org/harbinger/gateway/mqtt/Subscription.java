@@ -66,6 +66,9 @@ final class Subscription implements AutoCloseable {
         /** The broker has accepted a connection. None of its messages has an earlier {@link Message#earliestMillis} than this. */
         default void began(long millis) {}
 
+        /** The broker has answered a ping that was sent at that time. It may have had nothing else left for this connection. */
+        default void answered(long sentMillis, boolean hasNothingLeft) {}
+
         /** The broker has had every subscription all this time, and has sent all that it got in it. */
         default void heard(Coverage coverage) {}
 

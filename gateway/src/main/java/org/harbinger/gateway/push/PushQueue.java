@@ -18,15 +18,29 @@ public final class PushQueue {
     /** Counts readings and confirmations alike. About 40 MB. */
     static final int MOST_CONFIRMED = 200_000;
 
-    private record Confirmed(List<Uploader.Entry> entries, Runnable confirm) {
+    /** An entry that may be added more than once, and is sent only the first time. */
+    public static final class Line {
+        private final Uploader.Entry entry;
+
+        /** It is saved, or is in the request that is out. That one ends before the next confirms anything. */
+        private boolean isSent;
+
+        private boolean isQueued;
+
+        public Line(Uploader.Entry entry) {
+            this.entry = entry;
+        }
+    }
+
+    private record Confirmed(List<Line> lines, Runnable confirm) {
         int weight() {
-            return 1 + entries.size();
+            return 1 + lines.size();
         }
     }
 
     private final Uploader uploader;
     private final ArrayDeque<Confirmed> confirmed = new ArrayDeque<>();
-    private final ArrayDeque<Uploader.Entry> unconfirmed = new ArrayDeque<>();
+    private final ArrayDeque<Line> unconfirmed = new ArrayDeque<>();
     private final Consumer<Coverage> coverages;
     private int confirmedWeight;
     private @Nullable Coverage unstated;
@@ -51,7 +65,7 @@ public final class PushQueue {
     public synchronized void cover(Coverage coverage) {
         if (hasDropped) {
             hasDropped = false;
-            wholeSinceMillis = coverage.throughMillis() + Coverage.PERIOD_MILLIS;
+            breakCoverage(coverage.throughMillis() + Coverage.PERIOD_MILLIS);
         }
         long sinceMillis = Math.max(coverage.sinceMillis(), wholeSinceMillis);
         if (unstated == null && sinceMillis <= coverage.throughMillis()) {
@@ -60,9 +74,19 @@ public final class PushQueue {
         }
     }
 
+    /** The source may have missed a reading up to that time. */
+    public synchronized void breakCoverage(long untilMillis) {
+        wholeSinceMillis = Math.max(wholeSinceMillis, untilMillis);
+    }
+
     /** Runs {@code confirm} once the entries are saved or refused. Their source must hold back unless {@link #hasRoom}. */
-    public synchronized void add(List<Uploader.Entry> entries, Runnable confirm) {
-        confirmed.add(new Confirmed(entries, confirm));
+    public void add(List<Uploader.Entry> entries, Runnable confirm) {
+        addLines(entries.stream().map(Line::new).toList(), confirm);
+    }
+
+    /** The same, for lines that may be in this queue already, or have been saved. */
+    public synchronized void addLines(List<Line> lines, Runnable confirm) {
+        confirmed.add(new Confirmed(lines, confirm));
         confirmedWeight += confirmed.getLast().weight();
         notifyAll();
     }
@@ -81,14 +105,22 @@ public final class PushQueue {
     }
 
     /** For a source that cannot be held back. If the queue is full, the oldest such reading gives way. */
-    public synchronized void add(Uploader.Entry entry) {
-        if (unconfirmed.size() == MOST_UNCONFIRMED) {
-            unconfirmed.remove();
+    public void add(Uploader.Entry entry) {
+        add(new Line(entry));
+    }
+
+    /** The same, for a line that may be in this queue already, or have been saved. */
+    public synchronized void add(Line line) {
+        if (line.isQueued || line.isSent) {
+            return;
+        }
+        line.isQueued = true;
+        if (unconfirmed.size() == MOST_UNCONFIRMED && !unconfirmed.remove().isSent) {
             hasDropped = true;
             unstated = null;
             uploader.refuse("The oldest readings", "are dropped, since " + MOST_UNCONFIRMED + " wait for the cluster");
         }
-        unconfirmed.add(entry);
+        unconfirmed.add(line);
         notifyAll();
     }
 
@@ -99,32 +131,49 @@ public final class PushQueue {
         }
     }
 
-    void saveNext() throws InterruptedException {
-        List<Uploader.Entry> batch = new ArrayList<>();
+    /** Whether {@link #saveNext} would not block. */
+    public synchronized boolean hasWork() {
+        return !confirmed.isEmpty() || !unconfirmed.isEmpty() || unstated != null;
+    }
+
+    /** Waits for something to save, and saves one batch. */
+    public void saveNext() throws InterruptedException {
+        List<Line> batch = new ArrayList<>();
         List<Runnable> confirmations = new ArrayList<>();
         Coverage covered = null;
         synchronized (this) {
-            while (confirmed.isEmpty() && unconfirmed.isEmpty() && unstated == null) {
+            while (!hasWork()) {
                 wait();
             }
             while (!confirmed.isEmpty() && batch.size() < Uploader.BATCH_READINGS) {
                 Confirmed next = confirmed.remove();
                 confirmedWeight -= next.weight();
-                batch.addAll(next.entries);
+                next.lines.forEach(line -> takeOnce(line, batch));
                 confirmations.add(next.confirm);
             }
             for (int taken = 0; !unconfirmed.isEmpty() && taken < Uploader.BATCH_READINGS; taken++) {
-                batch.add(unconfirmed.remove());
+                takeOnce(unconfirmed.remove(), batch);
             }
             if (confirmed.isEmpty() && unconfirmed.isEmpty()) {
                 covered = unstated;
                 unstated = null;
             }
         }
-        uploader.save(batch, !confirmations.isEmpty());
+        if (!uploader.save(batch.stream().map(line -> line.entry).toList(), !confirmations.isEmpty())) {
+            synchronized (this) {
+                batch.forEach(line -> line.isSent = false);
+            }
+        }
         confirmations.forEach(Runnable::run);
         if (covered != null) {
             coverages.accept(covered);
+        }
+    }
+
+    private static void takeOnce(Line line, List<Line> batch) {
+        if (!line.isSent) {
+            line.isSent = true;
+            batch.add(line);
         }
     }
 }

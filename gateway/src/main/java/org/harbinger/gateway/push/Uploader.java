@@ -65,15 +65,25 @@ public final class Uploader {
      * @throws Refusal if the cluster does not accept the key, which only the operator can put right
      */
     public void save(List<Entry> entries) throws InterruptedException {
-        save(entries, false);
+        var _ = save(entries, false);
     }
 
-    /** If {@code awaitsMissing}, it also waits for an empty cluster, and for sensors that a recovery has lost, until they are restored or given up. */
-    void save(List<Entry> entries, boolean awaitsMissing) throws InterruptedException {
+    /**
+     * If {@code awaitsMissing}, it also waits for an empty cluster, and for sensors that a recovery has lost, until they are restored or given up.
+     *
+     * @return false if some were refused for one of those causes, which may pass
+     */
+    boolean save(List<Entry> entries, boolean awaitsMissing) throws InterruptedException {
+        boolean isFinal = true;
         for (int from = 0; from < entries.size(); ) {
-            from += saveSome(entries.subList(from, entries.size()), awaitsMissing);
+            Sent sent = saveSome(entries.subList(from, entries.size()), awaitsMissing);
+            from += sent.entries;
+            isFinal &= sent.isFinal;
         }
+        return isFinal;
     }
+
+    private record Sent(int entries, boolean isFinal) {}
 
     /** Counts and logs an input that gives no reading. The two parts make a sentence. */
     public synchronized void refuse(String origin, String why) {
@@ -81,8 +91,8 @@ public final class Uploader {
         problems.add(origin, why);
     }
 
-    /** Saves as many of the first entries as the link carries in good time, and gives their number. */
-    private int saveSome(List<Entry> entries, boolean awaitsMissing) throws InterruptedException {
+    /** Saves as many of the first entries as the link carries in good time. */
+    private Sent saveSome(List<Entry> entries, boolean awaitsMissing) throws InterruptedException {
         for (String lastFailure = ""; ; Thread.sleep(RETRY_PAUSE)) {
             List<Entry> batch = entries.subList(0, Math.min(entries.size(), batchReadings.next()));
             long startNanos = clock.monotonicNanos();
@@ -91,16 +101,16 @@ public final class Uploader {
                 BulkReport report = cluster.push(
                                 batch.stream().map(Entry::reading).toList())
                         .get();
-                if (!awaitsMissing
-                        || report.refused().stream()
-                                .map(BulkReport.RefusedLine::detail)
-                                .noneMatch(why -> why.equals(PushedReading.CLUSTER_IS_EMPTY)
-                                        || why.contains(" missing since a recovery; "))) {
+                boolean isFinal = report.refused().stream()
+                        .map(BulkReport.RefusedLine::detail)
+                        .noneMatch(why -> why.equals(PushedReading.CLUSTER_IS_EMPTY)
+                                || why.contains(" missing since a recovery; "));
+                if (isFinal || !awaitsMissing) {
                     if (!lastFailure.isEmpty()) {
                         LOG.info("The cluster takes readings again");
                     }
                     count(batch, report);
-                    return batch.size();
+                    return new Sent(batch.size(), isFinal);
                 }
                 cause = "the cluster is empty, or lacks sensors since a recovery; restore its backup, or see status";
             } catch (ExecutionException failure) {

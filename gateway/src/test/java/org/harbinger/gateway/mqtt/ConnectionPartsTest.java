@@ -90,41 +90,6 @@ class ConnectionPartsTest {
     }
 
     @Test
-    void aMessageThatTheLiveConnectionMayHaveMissedIsDoubtedUpToThatTime() {
-        MissedMessages missed = new MissedMessages();
-        assertThat(doubtMillis(missed, "a", 500)).hasValue(500L);
-
-        missed.liveBegan(1_000);
-        missed.settle("heard");
-        assertThat(doubtMillis(missed, "a", 5_000)).hasValue(999L);
-        assertThat(doubtMillis(missed, "a", 6_000)).isEmpty();
-        assertThat(doubtMillis(missed, "heard", 6_000)).isEmpty();
-
-        missed.liveEnded();
-        assertThat(doubtMillis(missed, "heard", 7_000)).hasValue(7_000L);
-        missed.liveBegan(8_000);
-        assertThat(doubtMillis(missed, "heard", 9_000)).hasValue(7_999L);
-    }
-
-    @Test
-    void aSecondDoubtInABacklogFollowsTheValueThatEndedTheFirst() {
-        MissedMessages missed = new MissedMessages();
-        missed.liveBegan(1_000);
-        assertThat(missed.doubt("a", 0, 5_000)).isPresent();
-        assertThat(missed.afterDoubts(PushedReading.of("a", 7, 600)).takenUntilMillis())
-                .isEqualTo(600);
-
-        assertThat(missed.doubt("a", 0, 5_000))
-                .contains(PushedReading.unknown("a", 601).takenUntil(999));
-        assertThat(missed.afterDoubts(PushedReading.of("a", 7, 1_000)).takenUntilMillis())
-                .isZero();
-    }
-
-    private static Optional<Long> doubtMillis(MissedMessages missed, String sensor, long nowMillis) {
-        return missed.doubt(sensor, 0, nowMillis).map(PushedReading::takenUntilMillis);
-    }
-
-    @Test
     void aWebSocketOpensToAHostWithAnUnderscore() throws IOException {
         Broker broker = new Broker(URI.create("ws://mqtt_broker:9001/mqtt"), "", "", TlsFiles.NONE, true);
         EmbeddedChannel channel = new EmbeddedChannel();

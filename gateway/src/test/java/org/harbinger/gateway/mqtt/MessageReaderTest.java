@@ -51,7 +51,7 @@ class MessageReaderTest {
     @CsvSource({"/level, ''", "/uplink_message/decoded_payload/level, /received_at"})
     void readsTheThingsStack(String valuePath, String timePath) {
         assertThat(read(MessageFormat.TTS, valuePath, timePath, TTS))
-                .containsExactly(new Sample("weir", 1.3, EIGHT, 0));
+                .containsExactly(new Sample("weir", 1.3, EIGHT, 0).asOf(SetClock.START_MILLIS));
     }
 
     @Test

@@ -147,15 +147,14 @@ class MqttBridgeTest {
     }
 
     @Test
-    void aValueInABacklogEndsTheDoubtOfAnUndatedMessageBeforeIt() throws Exception {
+    void anOldValueInABacklogDoesNotEndTheDoubtOfAnUndatedMessageBeforeIt() throws Exception {
         send(0x30, "\0\1a\0" + "offline");
         send(0x30, "\0\1a\0" + "{\"value\": 7, \"time\": 1799999940}");
 
         PushedReading first = pushed.take();
         assertThat(first.isUnknown() ? first.takenAtMillis() : 0).isLessThanOrEqualTo(SetClock.START_MILLIS - 60_000);
-        assertThat(pushed.take())
-                .isEqualTo(PushedReading.of("a", 7, SetClock.START_MILLIS - 60_000)
-                        .takenUntil(SetClock.START_MILLIS - 60_000));
+        assertThat(first.takenUntilMillis()).isEqualTo(SetClock.START_MILLIS);
+        assertThat(pushed.take()).isEqualTo(PushedReading.of("a", 7, SetClock.START_MILLIS - 60_000));
     }
 
     private void reconnect(int sessionPresent) throws IOException {
