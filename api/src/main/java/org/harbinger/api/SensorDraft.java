@@ -161,10 +161,22 @@ public record SensorDraft(
 
     /** The same, for another sensor at this place. */
     SensorDraft as(String otherId, String otherKind, Map<String, String> otherAttributeChanges) {
+        return with(otherId, otherKind, gateway, otherAttributeChanges);
+    }
+
+    public SensorDraft withGateway(String otherGateway) {
+        return with(id, kind, otherGateway, attributeChanges);
+    }
+
+    private SensorDraft with(
+            String otherId,
+            String otherKind,
+            String otherGateway,
+            @Nullable Map<String, String> otherAttributeChanges) {
         return new SensorDraft(
                 otherId,
                 otherKind,
-                gateway,
+                otherGateway,
                 lat,
                 lon,
                 name,

@@ -1,6 +1,5 @@
 package org.harbinger.cli;
 
-import java.util.concurrent.atomic.AtomicReference;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HexFormat;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import org.harbinger.api.StationCounts;
 import org.harbinger.client.HarbingerClient;
@@ -168,7 +168,8 @@ final class GatewayCommand implements Callable<Integer> {
         return new WatchedFile<>(devices, () -> replies.readSenders(source));
     }
 
-    private Function<String, List<Quantity>> quantitiesOfDevice(@Nullable WatchedFile<Map<String, List<Quantity>>> list) {
+    private Function<String, List<Quantity>> quantitiesOfDevice(
+            @Nullable WatchedFile<Map<String, List<Quantity>>> list) {
         if (list == null) {
             ReplyFormat format = replies.format();
             return device -> List.of(new Quantity(reading.idPrefix + device, format));
@@ -181,7 +182,8 @@ final class GatewayCommand implements Callable<Integer> {
         AtomicReference<Map<String, List<Quantity>>> last = new AtomicReference<>(list.contents());
         list.watch(next -> {
             if (!last.getAndSet(next).entrySet().stream()
-                    .allMatch(device -> next.getOrDefault(device.getKey(), List.of()).containsAll(device.getValue()))) {
+                    .allMatch(device ->
+                            next.getOrDefault(device.getKey(), List.of()).containsAll(device.getValue()))) {
                 bridge.breakCoverage();
             }
         });

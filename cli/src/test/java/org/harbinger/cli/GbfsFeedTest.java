@@ -314,6 +314,27 @@ class GbfsFeedTest {
     }
 
     @Test
+    void anImportedStationThatLeftWhileTheGatewayWasDownIsUnchecked() throws Exception {
+        server.operator.putGateways(List.of(Gateway.pushOnly("city"))).join();
+        for (String id : List.of("p1", "p2")) {
+            server.operator
+                    .putSensor(Sensor.of(id, "bike-dock", "city", 48.8, 2.3))
+                    .join();
+        }
+        publishStations("station_information", 86_400, place(1, ""), place(2, ""));
+        publishStations(
+                "station_status", 60, status(1, 8, true, feedSeconds - 60), status(2, 8, true, feedSeconds - 60));
+        follower("station_status").round();
+        publishStations("station_information", 86_400, place(1, ""));
+        publishStations("station_status", 60, status(1, 8, true, feedSeconds - 60));
+
+        follower("station_status").round();
+
+        Query query = Query.of("bike-dock", Area.EVERYWHERE, Range.atLeast(5), Mode.COUNT);
+        assertThat(server.client.search(query).join().counts().unchecked()).isOne();
+    }
+
+    @Test
     void aStationThatLeftWhileAGatewayWithOnlyAKeyWasDownIsUnchecked() throws Exception {
         publishStations("station_information", 86_400, place(1, ""));
         publishStations("station_status", 60, status(1, 8, true, feedSeconds - 60));

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.harbinger.api.Refusal;
+import org.harbinger.api.Sensor;
 import org.harbinger.api.SensorDraft;
 import org.harbinger.api.StationCounts;
 import org.harbinger.client.Operator;
@@ -96,6 +97,7 @@ public final class SensorImport {
     private final BitSet putOff = new BitSet();
 
     private StationCounts counts = StationCounts.BIKES;
+    private boolean hasGatewayColumn;
     private int position;
     private long swapped;
     private long rows;
@@ -167,6 +169,7 @@ public final class SensorImport {
         List<SensorDraft> sample = new ArrayList<>();
         Source.Contents contents = source.read(Drafts.REQUIRED, Drafts.OPTIONAL, row -> {
             progress.at("Checking", ++rows, 0);
+            hasGatewayColumn |= row.cells().containsKey(Column.GATEWAY);
             try {
                 SensorDraft draft = Drafts.of(row, sides, null, options);
                 List<SensorDraft> sensors = counts.sensorsOf(draft);
@@ -289,11 +292,23 @@ public final class SensorImport {
         return asItWillBeSent(draft);
     }
 
+    /** A file that does not speak of gateways takes none away, since the source that pushes for a sensor needs it. */
+    private List<SensorDraft> withGateways(List<SensorDraft> drafts) {
+        if (hasGatewayColumn || options.gateway() != null) {
+            return drafts;
+        }
+        Map<String, Sensor> known =
+                registry.find(drafts.stream().map(SensorDraft::id).toList());
+        return drafts.stream()
+                .map(draft -> known.get(draft.id()) instanceof Sensor old ? draft.withGateway(old.gateway()) : draft)
+                .toList();
+    }
+
     private void send(Pipeline pipeline) {
         List<SensorDraft> drafts = batch.stream().map(Placed::draft).toList();
         long[] lines = batch.stream().mapToLong(Placed::line).toArray();
         batch.clear();
-        pipeline.submit(() -> registry.putSensors(drafts, options.dryRun()), verdict -> {
+        pipeline.submit(() -> registry.putSensors(withGateways(drafts), options.dryRun()), verdict -> {
             report.add(IdCollisionCheck.advised(verdict), lines);
             progress.at(
                     "Loading",

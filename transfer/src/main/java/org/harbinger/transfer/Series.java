@@ -94,7 +94,7 @@ final class Series {
      * Puts the rows in time order and in the kind's unit, without repeats. A blank, a fault code, a closure or a time
      * with two values starts a gap. Empty if no reading is left.
      *
-     * @param closures is told if the sensor was last out of service, even if it has no reading
+     * @param closures is told if the sensor was last out of service, even if it has no reading, or last said something that gives no value
      */
     Optional<Usable> clean(
             Sensor sensor, Kind kind, Meanings judge, ImportReport report, Consumer<PushedReading> closures) {
@@ -127,6 +127,8 @@ final class Series {
         }
         if (closedMillis >= lastMillis) {
             closures.accept(PushedReading.outOfService(sensor.id(), closedMillis));
+        } else if (count > 0 && keptMillis.getLong(keptMillis.size() - 1) > lastMillis) {
+            closures.accept(PushedReading.unknown(sensor.id(), keptMillis.getLong(keptMillis.size() - 1)));
         }
         if (count == 0) {
             return Optional.empty();

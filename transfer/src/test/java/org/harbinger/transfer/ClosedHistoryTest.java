@@ -61,6 +61,16 @@ class ClosedHistoryTest {
         assertThat(hasEvidence()).isTrue();
     }
 
+    @ParameterizedTest
+    @CsvSource({"-9999", "''"})
+    void oneWhoseLastRowGivesNoValueIsInDoubt(String last) throws IOException {
+        long endSeconds = 1_790_000_000 + 300 * ROWS;
+        desk.loadHistory(
+                history("is_renting", "true", "false", _ -> false) + "a," + endSeconds + "," + last + ",true\n");
+
+        assertThat(desk.registry.pushed).containsExactly(PushedReading.unknown("a", 1000 * endSeconds));
+    }
+
     @Test
     void oneThatWasNeverOpenGetsNoModel() throws IOException {
         desk.loadHistory(history("is_renting", "true", "false", _ -> true));

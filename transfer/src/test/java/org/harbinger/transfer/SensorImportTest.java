@@ -254,6 +254,20 @@ class SensorImportTest {
     }
 
     @Test
+    void onlyAFileThatHasGatewaysTakesOneAway() throws IOException {
+        desk.register(new Sensor("a", "bike-dock", "g", 1, 2, "Weir", 0, 0, false));
+        desk.options = new SensorImport.Options("bike-dock", null, false, false, SensorImport.Swapped.REFUSE, false);
+
+        desk.load("id,lat,lon,name,reads_per_hour\na,1,2,Upper weir,0\nnew,1,2,,0\n");
+        assertThat(desk.sensor("a").gateway()).isEqualTo("g");
+        assertThat(desk.sensor("a").name()).isEqualTo("Upper weir");
+        assertThat(desk.sensor("new").gateway()).isEmpty();
+
+        desk.load("id,lat,lon,gateway,reads_per_hour\na,1,2,,0\n");
+        assertThat(desk.sensor("a").gateway()).isEmpty();
+    }
+
+    @Test
     void aRerunFinishesAnInterruptedImport() throws IOException {
         desk.registry.writesLeft = 1;
         assertThatThrownBy(() -> desk.load(rows(20_000))).hasMessageContaining("no leader");

@@ -59,7 +59,10 @@ final class SourceHealth {
         missed += own.missed();
         changes += own.changes();
         unannounced += own.unannounced();
-        lastPushMillis = Math.max(lastPushMillis, pushes.lastMillis(slot));
+        // A source can state a closure or a doubt by itself, so only a value shows that it hears its devices.
+        if (!table.has(slot, SensorTable.ANSWERED_OUT | SensorTable.OUTDATED)) {
+            lastPushMillis = Math.max(lastPushMillis, pushes.lastMillis(slot));
+        }
         long periodMillis = 1000L * table.heartbeatSeconds(slot);
         long lateMillis = nowMillis - pushes.lastMillis(slot) - periodMillis - SilenceOdds.graceMillis(periodMillis);
         if (table.has(slot, SensorTable.LISTENED) && lateMillis < periodMillis) {

@@ -24,7 +24,7 @@ record Counter(Count count, VehicleTypes types) {
     /** The members that it reads, beside those that every count needs. */
     static List<String> names(Count count) {
         return switch (count) {
-            case BIKES -> List.of(RENTING, VEHICLES, BIKES);
+            case BIKES -> List.of(RENTING, VEHICLES, BIKES, BY_TYPE);
             case DOCKS -> List.of(RETURNING, DOCKS);
             case EBIKES -> List.of(RENTING, VEHICLES, BIKES, BY_TYPE, EBIKES, BY_WORD);
         };
@@ -43,14 +43,38 @@ record Counter(Count count, VehicleTypes types) {
         };
     }
 
-    private static double bikesAt(Station station) throws Unusable {
+    /** Since version 2.1 this is the total of every type, by either name. */
+    private static double vehiclesAt(Station station) throws Unusable {
         String name = station.path(VEHICLES).isMissingNode() ? BIKES : VEHICLES;
         return number(station.path(name), name);
     }
 
+    private double bikesAt(Station station) throws Unusable {
+        double all = vehiclesAt(station);
+        boolean isTyped = station.path(BY_TYPE).isArray();
+        if (all == 0 || (!isTyped && !types.isDescribed())) {
+            return all;
+        }
+        double others = sumOf(station, type -> !types.isBike(type));
+        if (others == 0 && types.hasOnlyBikes()) {
+            return all;
+        }
+        double listed = listedAt(station, all);
+        if (others > 0 && listed > all) {
+            throw new Unusable("has more vehicles in " + BY_TYPE + " than in all");
+        }
+        return all - others;
+    }
+
     private double ebikesAt(Station station) throws Unusable {
-        double all = bikesAt(station);
-        double electric = station.path(BY_TYPE).isArray() ? ebikesByType(station, all) : ebikesByExtension(station);
+        double all = vehiclesAt(station);
+        double electric;
+        if (station.path(BY_TYPE).isArray()) {
+            var _ = listedAt(station, all);
+            electric = sumOf(station, types::isEbike);
+        } else {
+            electric = ebikesByExtension(station);
+        }
         if (electric > all) {
             throw new Unusable("has more e-bikes than bikes");
         }
@@ -58,21 +82,28 @@ record Counter(Count count, VehicleTypes types) {
     }
 
     /** A type that is not listed has no vehicles, provided that the others add up to the whole. */
-    private double ebikesByType(Station station, double all) throws Unusable {
-        double listed = 0;
-        double electric = 0;
+    private static double listedAt(Station station, double all) throws Unusable {
+        double listed = sumOf(station, _ -> true);
+        if (listed < all) {
+            throw new Unusable("has vehicles that " + BY_TYPE + " leaves out");
+        }
+        return listed;
+    }
+
+    private interface TypeTest {
+        boolean holdsFor(String type) throws Unusable;
+    }
+
+    private static double sumOf(Station station, TypeTest test) throws Unusable {
+        double sum = 0;
         for (JsonNode entry : station.path(BY_TYPE)) {
             double vehicles = number(entry.path("count"), "a count of " + BY_TYPE);
             if (vehicles < 0) {
                 throw new Unusable("has a count below zero in " + BY_TYPE);
             }
-            listed += vehicles;
-            electric += vehicles > 0 && types.isEbike(VehicleTypes.idOf(entry)) ? vehicles : 0;
+            sum += vehicles > 0 && test.holdsFor(VehicleTypes.idOf(entry)) ? vehicles : 0;
         }
-        if (listed < all) {
-            throw new Unusable("has bikes that " + BY_TYPE + " leaves out");
-        }
-        return electric;
+        return sum;
     }
 
     /** The counts by word are one object, or a list with an object for each word. */

@@ -5,12 +5,14 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
 import org.harbinger.api.Coverage;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.StationCounts;
@@ -48,7 +50,7 @@ public final class FeedFollower {
     private final CoverageStatements coverages;
     private final Clock clock;
     private final StationCounts counts;
-    private final VehicleTypes types = new VehicleTypes();
+    private final VehicleTypes types = new VehicleTypes(Duration.ofSeconds(3));
     private final List<StationReadings> readings;
 
     /** Null until {@code gbfs.json} has been read, and after any failure, since the publisher may have moved its files. */
@@ -71,7 +73,7 @@ public final class FeedFollower {
     private long recheckDueNanos;
     private boolean hasWorked;
     private @Nullable String listingCursor;
-    private boolean hasListedAll;
+    private final Set<String> listedGateways = new HashSet<>();
 
     /**
      * @param registrar null to register nothing
@@ -165,7 +167,7 @@ public final class FeedFollower {
             register(registrar, links.information, stations.keySet());
         }
         lastStations = Set.copyOf(stations.keySet());
-        if (countsEbikes()) {
+        if (countsVehicles()) {
             URI url = links.types;
             types.refresh(stations.values(), () -> fetchTypes(url), fetchedNanos);
         }
@@ -184,8 +186,8 @@ public final class FeedFollower {
         return statusTtl.minusNanos(clock.monotonicNanos() - fetchedNanos);
     }
 
-    private boolean countsEbikes() {
-        return counts.chosen().contains(Count.EBIKES);
+    private boolean countsVehicles() {
+        return counts.chosen().contains(Count.BIKES) || counts.chosen().contains(Count.EBIKES);
     }
 
     private FeedFile fetchTypes(@Nullable URI url) throws FeedException, InterruptedException {
@@ -220,11 +222,20 @@ public final class FeedFollower {
         }
     }
 
-    /** Goes through the gateway's sensors once in a process's life. */
+    /** Goes through the sensors of this gateway, and of each other that has some of the stations, once in a process's life. */
     private void doubtStationsThatLeftBeforeTheStart(long absenceMillis) throws InterruptedException {
         try {
-            for (int pages = 0; pages < MOST_PAGES_AT_ONCE && !hasListedAll; pages++) {
-                Pusher.SensorIds page = pusher.sensorIds(gateway, listingCursor).join();
+            for (int pages = 0; pages < MOST_PAGES_AT_ONCE; pages++) {
+                String listed = Stream.concat(
+                                Stream.of(gateway),
+                                registrar == null ? Stream.empty() : registrar.otherGateways().stream())
+                        .filter(any -> !listedGateways.contains(any))
+                        .findFirst()
+                        .orElse(null);
+                if (listed == null) {
+                    return;
+                }
+                Pusher.SensorIds page = pusher.sensorIds(listed, listingCursor).join();
                 Set<String> absent = new TreeSet<>(page.ids());
                 absent.removeIf(
                         id -> counts.chosen().stream().noneMatch(count -> id.startsWith(count.sensorOf(idPrefix))));
@@ -234,11 +245,16 @@ public final class FeedFollower {
                             .filter(Objects::nonNull)
                             .forEach(absent::remove));
                 }
+                if (registrar != null && !listed.equals(gateway)) {
+                    absent.retainAll(registrar.likeStations(absent, idPrefix));
+                }
                 uploader.save(absent.stream()
                         .map(sensor -> StationReadings.doubt(sensor, sensor, absenceMillis))
                         .toList());
                 listingCursor = page.nextCursor();
-                hasListedAll = listingCursor == null;
+                if (listingCursor == null) {
+                    listedGateways.add(listed);
+                }
             }
         } catch (CompletionException failure) {
             carryOnAfter(failure);
@@ -323,7 +339,7 @@ public final class FeedFollower {
         return new Links(
                 link(first, FeedFile.STATUS),
                 link(first, FeedFile.INFORMATION),
-                countsEbikes() ? first.link(VehicleTypes.FILE).orElse(null) : null);
+                countsVehicles() ? first.link(VehicleTypes.FILE).orElse(null) : null);
     }
 
     private static URI link(FeedFile discovery, String name) throws FeedException {

@@ -3,6 +3,7 @@ package org.harbinger.gateway.gbfs;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -10,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
@@ -42,6 +44,9 @@ public final class StationRegistrar {
 
     /** The sensors of each station that either file still has, by its last usable description. */
     private final Map<String, List<SensorDraft>> described = new HashMap<>();
+
+    /** The other gateways whose sensors have been taken for stations, in the order in which they were found. */
+    private final Set<String> otherGateways = new LinkedHashSet<>();
 
     private final Operator operator;
     private final String gateway;
@@ -90,10 +95,26 @@ public final class StationRegistrar {
     }
 
     private boolean isOwn(Sensor sensor, String idPrefix) {
-        return sensor.gateway().equals(gateway)
-                && counts.chosen().stream()
-                        .anyMatch(count -> sensor.kind().equals(count.kind(kind))
-                                && sensor.id().startsWith(count.sensorOf(idPrefix)));
+        return sensor.gateway().equals(gateway) && isLikeAStation(sensor, idPrefix);
+    }
+
+    private boolean isLikeAStation(Sensor sensor, String idPrefix) {
+        return counts.chosen().stream()
+                .anyMatch(count ->
+                        sensor.kind().equals(count.kind(kind)) && sensor.id().startsWith(count.sensorOf(idPrefix)));
+    }
+
+    Set<String> otherGateways() {
+        return otherGateways;
+    }
+
+    /** Those of these sensors that have the kind and the prefix of one of the counts. */
+    Set<String> likeStations(Set<String> ids, String idPrefix) {
+        return operator.sensors(List.copyOf(ids), false).join().stream()
+                .map(SensorState::sensor)
+                .filter(sensor -> isLikeAStation(sensor, idPrefix))
+                .map(Sensor::id)
+                .collect(Collectors.toSet());
     }
 
     boolean describesAll(Set<String> ids) {
@@ -151,6 +172,9 @@ public final class StationRegistrar {
                                 .formatted(old.kind(), draft.metersFrom(old)));
             } else if (draft != null || isOwn) {
                 usable.add(old.id());
+                if (!old.gateway().equals(gateway) && !old.gateway().isEmpty()) {
+                    otherGateways.add(old.gateway());
+                }
                 if (draft != null && isOwn && !draft.over(old).equals(old)) {
                     changes.add(draft);
                 }

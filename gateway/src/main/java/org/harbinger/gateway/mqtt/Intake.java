@@ -1,6 +1,5 @@
 package org.harbinger.gateway.mqtt;
 
-import org.harbinger.gateway.mqtt.LaggingMessages.Lagging;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import org.harbinger.api.Coverage;
 import org.harbinger.api.PushedReading;
+import org.harbinger.gateway.mqtt.LaggingMessages.Lagging;
 import org.harbinger.gateway.mqtt.MessageReader.Sample;
 import org.harbinger.gateway.mqtt.MqttBridge.Undated;
 import org.harbinger.gateway.push.PushQueue;
@@ -80,7 +80,8 @@ final class Intake {
     }
 
     private synchronized void takeCopy(Message message) {
-        List<Sample> samples = reader.read(message, why -> uploader.refuse(message.origin(), why), () -> queue.breakCoverage(clock.wallMillis()));
+        List<Sample> samples = reader.read(
+                message, why -> uploader.refuse(message.origin(), why), () -> queue.breakCoverage(clock.wallMillis()));
         if (isSessionKept && message.retained() && message.acknowledge() != null) {
             // A session keeps what is published at QoS 1 or 2, so the retained copy of such a message is no news.
             samples = samples.stream().filter(Sample::isDated).toList();
@@ -215,7 +216,8 @@ final class Intake {
     private synchronized void durableAnswered(long sentMillis, boolean hasNothingLeft) {
         if (hasNothingLeft && liveSinceMillis != DOWN && sentMillis >= liveSinceMillis) {
             hasCaughtUp = true;
-            long releasedMillis = waiting.isEmpty() ? sentMillis : Math.min(sentMillis, waiting.getFirst().arrivedMillis);
+            long releasedMillis =
+                    waiting.isEmpty() ? sentMillis : Math.min(sentMillis, waiting.getFirst().arrivedMillis);
             twins.forgetBefore(releasedMillis - TWIN_MILLIS);
         }
     }

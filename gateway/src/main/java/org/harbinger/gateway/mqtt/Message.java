@@ -1,7 +1,7 @@
 package org.harbinger.gateway.mqtt;
 
-import java.util.Arrays;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +23,8 @@ record Message(
 
     /** What may be kept of it once it has been read. A hash stands for its body. */
     Message brief() {
-        byte[] hash = ByteBuffer.allocate(Integer.BYTES).putInt(Arrays.hashCode(body)).array();
+        byte[] hash =
+                ByteBuffer.allocate(Integer.BYTES).putInt(Arrays.hashCode(body)).array();
         return new Message(shortTopic(), hash, retained, earliestMillis, acknowledge);
     }
 

@@ -203,7 +203,9 @@ public final class MessageReader {
     }
 
     private List<Sample> eachSensor(
-            String device, Consumer<String> problems, BiFunction<Quantity, Consumer<Unusable>, Optional<Sample>> reader) {
+            String device,
+            Consumer<String> problems,
+            BiFunction<Quantity, Consumer<Unusable>, Optional<Sample>> reader) {
         List<Quantity> quantities = quantitiesOfDevice.apply(device);
         if (quantities.isEmpty()) {
             problems.accept("is from device " + device + ", which the device list lacks");

@@ -7,8 +7,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
 import org.harbinger.api.Coverage;
-import org.harbinger.api.PushedReading;
-import org.harbinger.gateway.mqtt.MessageReader.Sample;
 import org.harbinger.gateway.mqtt.Subscription.Delivery;
 import org.harbinger.gateway.push.PushQueue;
 import org.harbinger.gateway.push.Uploader;
@@ -61,7 +59,8 @@ public final class MqttBridge implements AutoCloseable {
         Intake intake = new Intake(reader, uploader, queue, undated, clock);
         subscribe(new Subscription(broker, clientId, Delivery.DURABLE, reader.filters(), intake.durable, clock));
         if (undated == Undated.BY_ARRIVAL) {
-            subscribe(new Subscription(broker, clientId + "-live", Delivery.LIVE, reader.filters(), intake.live, clock));
+            subscribe(
+                    new Subscription(broker, clientId + "-live", Delivery.LIVE, reader.filters(), intake.live, clock));
         }
     }
 

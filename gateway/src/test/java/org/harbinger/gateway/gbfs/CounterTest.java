@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
 import org.harbinger.api.StationCounts;
 import org.harbinger.api.StationCounts.Count;
+import org.harbinger.gateway.Unusable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,7 +23,7 @@ class CounterTest {
     private static final StationCounts ALL = StationCounts.parse("bikes,docks,ebikes");
     private static final long SECOND_NANOS = 1_000_000_000L;
 
-    private final VehicleTypes types = new VehicleTypes();
+    private final VehicleTypes types = new VehicleTypes(Duration.ofMinutes(10));
     private String typeList = String.join(
             ",",
             type("plain", "bicycle", "human"),
@@ -76,6 +80,65 @@ class CounterTest {
     }
 
     @Test
+    void onlyBicyclesAreBikes() throws Exception {
+        assertThat(count(Count.BIKES, typed(16, "plain", 1, "e", 2, "cargo", 4, "scooter", 8, "twice", 1), 0))
+                .isEqualTo(8);
+        assertThat(count(Count.BIKES, typed(6, "scooter", 6), 0)).isZero();
+        assertThat(count(Count.BIKES, "'num_bikes_available': 0", 0)).isZero();
+        for (String unsure : List.of(
+                "'num_bikes_available': 6",
+                typed(6, "plain", 1),
+                typed(6, "new", 6),
+                typed(6, "plain", 6, "scooter", 1))) {
+            assertThatThrownBy(() -> count(Count.BIKES, unsure, 0)).isInstanceOf(Unusable.class);
+        }
+    }
+
+    @Test
+    void theTotalCountsIfEveryTypeOfTheFeedIsABike() throws Exception {
+        typeList = type("plain", "bicycle", "human");
+
+        assertThat(count(Count.BIKES, typed(6, "plain", 5), 0)).isEqualTo(6);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"ebike, electric_assist, false", "Bicycle, electric, false", "bicycle, pedelec, true"})
+    void aWordThatTheStandardLacksIsNeverAZero(String form, String propulsion, boolean isBike) throws Exception {
+        typeList = type("odd", form, propulsion);
+
+        assertThatThrownBy(() -> ebikes(typed(6, "odd", 6), 0)).hasMessageContaining("does not describe");
+        if (isBike) {
+            assertThat(count(Count.BIKES, typed(6, "odd", 6), 0)).isEqualTo(6);
+        } else {
+            assertThatThrownBy(() -> count(Count.BIKES, typed(6, "odd", 6), 0))
+                    .hasMessageContaining("does not describe");
+        }
+    }
+
+    @Test
+    void aFetchThatHangsHoldsUpNoCountAndIsNotBegunAgain() throws Exception {
+        VehicleTypes slow = new VehicleTypes(Duration.ZERO);
+        Semaphore begun = new Semaphore(0);
+        CountDownLatch answer = new CountDownLatch(1);
+        Station mixed = station(typed(3, "plain", 1, "scooter", 2));
+        for (int second = 0; second < 100; second++) {
+            slow.refresh(
+                    List.of(mixed),
+                    () -> {
+                        begun.release();
+                        answer.await();
+                        return file("'vehicle_types': []");
+                    },
+                    second * SECOND_NANOS);
+        }
+
+        begun.acquire();
+        assertThat(begun.availablePermits()).isZero();
+        assertThatThrownBy(() -> new Counter(Count.BIKES, slow).valueAt(mixed)).isInstanceOf(Unusable.class);
+        answer.countDown();
+    }
+
+    @Test
     void aNewTypeIsLookedUpAtMostTwiceAMinute() throws Exception {
         assertThat(ebikes(typed(1, "e", 1), 0)).isOne();
         typeList += "," + type("new", "bicycle", "electric");
@@ -97,6 +160,10 @@ class CounterTest {
     }
 
     private double ebikes(String members, long seconds) throws Exception {
+        return count(Count.EBIKES, members, seconds);
+    }
+
+    private double count(Count count, String members, long seconds) throws Exception {
         Station station = station(members);
         types.refresh(
                 List.of(station),
@@ -105,7 +172,7 @@ class CounterTest {
                     return file("'vehicle_types': [" + typeList + "]");
                 },
                 seconds * SECOND_NANOS);
-        return new Counter(Count.EBIKES, types).valueAt(station);
+        return new Counter(count, types).valueAt(station);
     }
 
     private static String typed(int all, Object... idsAndCounts) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -22,7 +23,7 @@ class StationReadingsTest {
     private static final long NOW = SetClock.START_MILLIS / 1000;
 
     private final StationReadings readings =
-            new StationReadings(new Counter(StationCounts.Count.BIKES, new VehicleTypes()));
+            new StationReadings(new Counter(StationCounts.Count.BIKES, new VehicleTypes(Duration.ZERO)));
     private final List<String> problems = new ArrayList<>();
     private long nowSeconds = NOW;
 

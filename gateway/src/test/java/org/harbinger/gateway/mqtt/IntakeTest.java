@@ -46,7 +46,9 @@ class IntakeTest {
             }
             bridge.publish("bays/b0", "2");
             bridge.rest();
-            assertThat(bridge.shown("b0")).as("the next message, of seed " + seed).hasValue(2);
+            assertThat(bridge.shown("b0"))
+                    .as("the next message, of seed " + seed)
+                    .hasValue(2);
         }
         assertThat(sure).isGreaterThan(sensors / 10);
     }

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import org.harbinger.wire.BulkReport;
 import org.harbinger.api.Coverage;
 import org.harbinger.api.PushedReading;
 import org.harbinger.gateway.ReplyFormat;
@@ -16,6 +15,7 @@ import org.harbinger.gateway.SetClock;
 import org.harbinger.gateway.mqtt.MqttBridge.Undated;
 import org.harbinger.gateway.push.PushQueue;
 import org.harbinger.gateway.push.Uploader;
+import org.harbinger.wire.BulkReport;
 import tools.jackson.core.JsonPointer;
 
 /** An {@link Intake} between a made-up broker and cluster. Nothing moves unless the test moves it. */
@@ -183,7 +183,8 @@ final class ModelBridge {
         OptionalDouble shown = OptionalDouble.empty();
         long lastMillis = 0;
         long lastUntilMillis = 0;
-        for (PushedReading line : saved.stream().filter(any -> any.id().equals(sensor)).toList()) {
+        for (PushedReading line :
+                saved.stream().filter(any -> any.id().equals(sensor)).toList()) {
             long fromMillis = line.takenAtMillis() - (line.isUnknown() ? 1 : 0);
             OptionalDouble said = line.isUnknown() ? OptionalDouble.empty() : OptionalDouble.of(line.value());
             if (fromMillis > lastMillis) {

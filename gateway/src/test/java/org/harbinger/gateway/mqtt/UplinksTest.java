@@ -81,7 +81,8 @@ class UplinksTest {
         "3, a 5002, later"
     })
     void anOvertakenFrameReplacesNothing(int afterSeconds, String frame, String expected) {
-        long firstMillis = read(0, 0, "a 5001", 1, LEVEL).getFirst().sentMillis().orElseThrow();
+        long firstMillis =
+                read(0, 0, "a 5001", 1, LEVEL).getFirst().sentMillis().orElseThrow();
 
         Sample second = read(afterSeconds, 0, frame, 1, "{'level': 0.3}").getFirst();
 

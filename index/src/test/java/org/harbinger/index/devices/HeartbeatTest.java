@@ -24,6 +24,8 @@ import org.harbinger.index.TestCluster;
 import org.harbinger.protocol.Radio.Reply;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A dock that sends every change and is never read, behind a source that states its coverage. Its heartbeat is longer than the hour after
@@ -171,6 +173,26 @@ class HeartbeatTest {
                 .isGreaterThan(0.9 * (1 - estimate("plain").probability()));
 
         cluster.runSeconds(1_810);
+        assertDoesNotCount(Silence.SOURCE_UNHEARD);
+    }
+
+    /** A bike-share feed states a closure anew in each copy, even while its back end has stalled. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void shouldNotTakeAClosureOrADoubtForASignThatTheSourceHears(boolean closes) {
+        cluster.runSeconds(100);
+        sourceHears = false;
+
+        for (int copy = 0; copy < 7; copy++) {
+            cluster.runSeconds(600);
+            long nowMillis = cluster.sim.nowMillis();
+            PushedReading said = closes
+                    ? PushedReading.outOfService("neighbour", nowMillis)
+                    : PushedReading.unknown("neighbour", nowMillis);
+            cluster.await(cluster.registry().push(List.of(said), "", SOURCE));
+        }
+        cluster.runSeconds(30);
+
         assertDoesNotCount(Silence.SOURCE_UNHEARD);
     }
 
