@@ -38,7 +38,7 @@ class PieceSizesTest {
     private static final int PIECE_BYTES = 96 << 10;
     private static final int SUMMARY_BYTES = 1 << 10;
     private static final String[] LETTERS = {"a", "\n", "\u0001", "\"", "é", "語", "🚲"};
-    private static final double LONGEST_NUMBER = -1.2345678901234567e-300;
+    private static final double LONGEST_NUMBER = -Double.MIN_NORMAL;
 
     static IntStream seeds() {
         return IntStream.range(0, 300);
