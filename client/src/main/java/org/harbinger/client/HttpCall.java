@@ -20,10 +20,6 @@ import tools.jackson.core.JacksonException;
 final class HttpCall<T> extends Call<T, ServerLink> {
     private static final long DEADLINE_NANOS = 5_000_000_000L;
     static final long TICKETS_DEADLINE_NANOS = 35_000_000_000L;
-    private static final long SILENCE_NANOS = 1_000_000_000;
-
-    /** On a thin link, a write's own body holds up the pings. */
-    private static final long SLOWEST_BYTE_NANOS = 10_000;
 
     private static final String UNTRUSTED =
             "its certificate is not trusted for that name; name its authority with --trust, or trust() in Java";
@@ -130,7 +126,7 @@ final class HttpCall<T> extends Call<T, ServerLink> {
     private final class Sending implements Line.Listener {
         private final Attempt attempt;
         private Runnable hangUp = () -> {};
-        private boolean over;
+        private @Nullable SilenceWatch silence;
 
         Sending(Attempt attempt) {
             this.attempt = attempt;
@@ -141,46 +137,46 @@ final class HttpCall<T> extends Call<T, ServerLink> {
             if (request.kind() == ApiRequest.Kind.WRITE
                     && message.headers().containsKey(TicketQueue.HEADER)
                     && !lane.hasOneServer()) {
-                lane.schedule(SILENCE_NANOS + message.body().length * SLOWEST_BYTE_NANOS, this::leaveIfSilent);
+                silence = new SilenceWatch(lane, attempt.link(), message.body().length, () -> {
+                    callOff();
+                    failed(new IOException("it has gone silent"));
+                });
             }
             return this::callOff;
         }
 
-        private void leaveIfSilent() {
-            if (over) {
-                return;
-            }
-            if (attempt.link().isDown() && !attempt.link().wasHeardLately(lane.nowNanos())) {
-                callOff();
-                failed(new IOException("it has gone silent"));
-            } else {
-                lane.schedule(SILENCE_NANOS / 4, this::leaveIfSilent);
-            }
+        private void callOff() {
+            end();
+            hangUp.run();
         }
 
-        private void callOff() {
-            over = true;
-            hangUp.run();
+        private void end() {
+            if (silence != null) {
+                silence.stop();
+            }
         }
 
         /** A search's answer goes stale on its way, so it gets no more time for being long. */
         @Override
         public void progressed(int bytes) {
-            if (request.kind() == ApiRequest.Kind.READ) {
+            if (request.kind() != ApiRequest.Kind.SEARCH) {
                 attempt.progressed(bytes);
+            }
+            if (silence != null) {
+                silence.moved();
             }
         }
 
         @Override
         public void replied(Line.Response response) {
-            over = true;
+            end();
             attempt.link().roundTrip().add(attempt.sentNanos(), lane.nowNanos());
             read(response, attempt);
         }
 
         @Override
         public void failed(Throwable cause) {
-            over = true;
+            end();
             tries.lost(cause);
             lose(cause, attempt);
         }

@@ -331,7 +331,7 @@ public final class Operator {
         return derived;
     }
 
-    /** A second for each 25 kB, up to the minute that a server gives a request to arrive. */
+    /** A second for each 25 kB, up to a minute. The kernel takes the end of a body long before it is sent, so progress cannot show that time. */
     private static long uploadNanos(byte[] body) {
         return TimeUnit.SECONDS.toNanos(Math.min(60, body.length / 25_000));
     }

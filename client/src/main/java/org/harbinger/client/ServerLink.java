@@ -46,6 +46,11 @@ final class ServerLink extends Link implements Line.Listener {
         return livelyUntilNanos - nowNanos > 0;
     }
 
+    /** When the last byte came. */
+    long heardNanos() {
+        return livelyUntilNanos - LATELY_NANOS;
+    }
+
     RoundTrip roundTrip() {
         return roundTrip;
     }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.ToIntFunction;
@@ -38,6 +39,9 @@ final class VirtualTransport implements Transport {
     LongSupplier otherReplyMillis = () -> 1;
     /** Unless it is 0, a reply's listener hears of so many bytes in each second until the reply. */
     int bytesASecond;
+
+    /** Hears of each request for which {@link #status} is asked, so that a test can play its bytes. */
+    BiConsumer<Line.Message, Line.Listener> onSend = (_, _) -> {};
 
     int hangUps;
     Map<String, String> lastHeaders = Map.of();
@@ -92,6 +96,7 @@ final class VirtualTransport implements Transport {
             targets.add(message.target());
             lastHeaders = message.headers();
             lastBody = message.body();
+            onSend.accept(message, listener);
             int code = status.applyAsInt(server);
             boolean[] wanted = {code != SILENCE};
             long millis = message.target().startsWith("/v1/search") ? replyMillis : otherReplyMillis.getAsLong();

@@ -43,7 +43,7 @@ class WideJobsTest implements Loop, Clock {
 
         Search(FairQueue.Job job, int parts, int steps, long stepNanos) {
             this.job = job;
-            workNanos = parts * steps * stepNanos;
+            workNanos = stepNanos * parts * steps;
             partsLeft = parts;
             searches.add(this);
             if (job == null) {
@@ -128,7 +128,9 @@ class WideJobsTest implements Loop, Clock {
                     1 + random.nextInt(mostSteps),
                     1 + random.nextLong(mostStepNanos));
         };
-        IntStream.range(0, burst).forEach(_ -> send.get());
+        for (int i = 0; i < burst; i++) {
+            var _ = send.get();
+        }
         run(10, 1 << random.nextInt(11), send);
 
         assertThat(mostUnchargedBytes).isZero();

@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
 public abstract class Call<T, L extends Link> {
     private static final long OVERDUE_NANOS = 1_000_000_000;
 
-    /** A reply that keeps up with 64 kbit/s is never late. */
-    private static final long SLOWEST_BYTE_NANOS = 125_000;
+    /** A request or reply that keeps up with a quarter of 64 kbit/s is never late. An import sends four writes at once. */
+    private static final long SLOWEST_BYTE_NANOS = 500_000;
 
     private static final long FIRST_PAUSE_NANOS = 100_000_000;
     private static final long LONGEST_PAUSE_NANOS = 1_000_000_000;
@@ -63,10 +63,10 @@ public abstract class Call<T, L extends Link> {
     private final List<L> lacking = new ArrayList<>(0);
 
     private long lastAttemptNanos;
-    /** The time that replies have spent on arriving, which does not make the call late, and when a part last came. */
-    private long arrivingNanos;
+    /** The time that bytes have spent on their way, which does not make the call late, and up to when that has been counted. */
+    private long movingNanos;
 
-    private long lastPartNanos;
+    private long countedUntilNanos;
 
     /** The next repeat is due then, unless a server fails first. */
     private long repeatAtNanos;
@@ -83,7 +83,7 @@ public abstract class Call<T, L extends Link> {
         this.caller = caller;
         this.terms = terms;
         this.startNanos = caller.nowNanos();
-        this.lastPartNanos = startNanos;
+        this.countedUntilNanos = startNanos;
         this.repeatAtNanos = startNanos + terms.waitNanos + terms.latency.lateNanos();
     }
 
@@ -121,7 +121,7 @@ public abstract class Call<T, L extends Link> {
     }
 
     final void tick(long nowNanos) {
-        long lateNanos = nowNanos - startNanos - terms.waitNanos - arrivingNanos;
+        long lateNanos = nowNanos - startNanos - terms.waitNanos - movingNanos;
         if (over) {
             return;
         }
@@ -373,12 +373,16 @@ public abstract class Call<T, L extends Link> {
             return sentNanos;
         }
 
-        /** A part of a long reply has come. */
+        /** A part of a long request has left, or of a long reply has come. Repeats must end, so a try that began late earns nothing. */
         public void progressed(int bytes) {
-            long nowNanos = caller.nowNanos();
-            long earnedNanos = Math.min(nowNanos - lastPartNanos, bytes * SLOWEST_BYTE_NANOS);
-            lastPartNanos = nowNanos;
-            arrivingNanos += earnedNanos;
+            if (sentNanos - startNanos - terms.waitNanos > terms.deadlineNanos) {
+                return;
+            }
+            // The kernel takes a body in bursts, all of whose parts pay for the pause before them.
+            long fromNanos = sentNanos - countedUntilNanos > 0 ? sentNanos : countedUntilNanos;
+            long earnedNanos = Math.min(caller.nowNanos() - fromNanos, bytes * SLOWEST_BYTE_NANOS);
+            countedUntilNanos = fromNanos + earnedNanos;
+            movingNanos += earnedNanos;
             repeatAtNanos += earnedNanos;
         }
 

@@ -39,6 +39,22 @@ class LinkTest {
         assertThat(timesPreferred(link, nowNanos + 8 * SECOND_NANOS)).isLessThan(200);
     }
 
+    @Test
+    void aLinkWithLongPatienceStillFindsASilentServerDown() {
+        Link patient = new Link(new Caller(() -> nowNanos, (delay, task) -> {}, new Random(1)), 5 * SECOND_NANOS) {
+            @Override
+            protected Runnable ping() {
+                return () -> {};
+            }
+        };
+        for (long nanos = nowNanos; nanos < nowNanos + 6 * SECOND_NANOS; nanos += SECOND_NANOS / 10) {
+            patient.expectLife(nowNanos, 0, nanos);
+            patient.tick(nanos, nanos);
+        }
+
+        assertThat(patient.isDown()).isTrue();
+    }
+
     private static long timesPreferred(Link link, long nowNanos) {
         return IntStream.range(0, 1_000)
                 .filter(trial -> link.isPreferred(nowNanos))

@@ -1,17 +1,21 @@
 package org.harbinger.client.transport;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
-import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.HttpUtil;
@@ -22,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One HTTP/1.1 connection, which carries one exchange at a time. */
 final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> {
+    /** A longer body goes in slices, each of which shows that the server is still taking it. */
+    private static final int SLICE_BYTES = 16 << 10;
+
     private final Dialer dialer;
     private final Http1Line line;
     private final ChannelFuture connected;
@@ -56,21 +63,38 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     private void write(Line.Message message) {
-        FullHttpRequest request = new DefaultFullHttpRequest(
-                HttpVersion.HTTP_1_1,
-                HttpMethod.valueOf(message.method()),
-                dialer.target(message),
-                Unpooled.wrappedBuffer(message.body()));
+        byte[] content = message.body();
+        HttpMethod method = HttpMethod.valueOf(message.method());
+        HttpRequest request = content.length > SLICE_BYTES
+                ? new DefaultHttpRequest(HttpVersion.HTTP_1_1, method, dialer.target(message))
+                : new DefaultFullHttpRequest(
+                        HttpVersion.HTTP_1_1, method, dialer.target(message), Unpooled.wrappedBuffer(content));
         request.headers().set(HttpHeaderNames.HOST, dialer.server().getRawAuthority());
         message.headers().forEach(request.headers()::set);
         if (!request.method().equals(HttpMethod.GET)) {
             HttpUtil.setContentLength(request, message.body().length);
         }
-        connected.channel().writeAndFlush(request).addListener(done -> {
+        Channel channel = connected.channel();
+        ChannelFuture written = channel.write(request);
+        if (content.length > SLICE_BYTES) {
+            long exchange = exchanges;
+            for (int from = 0; from < content.length; from += SLICE_BYTES) {
+                int bytes = Math.min(SLICE_BYTES, content.length - from);
+                ByteBuf slice = Unpooled.wrappedBuffer(content, from, bytes);
+                channel.write(new DefaultHttpContent(slice)).addListener(done -> {
+                    if (done.isSuccess() && listener != null && exchanges == exchange) {
+                        listener.progressed(bytes);
+                    }
+                });
+            }
+            written = channel.write(LastHttpContent.EMPTY_LAST_CONTENT);
+        }
+        written.addListener(done -> {
             if (!done.isSuccess()) {
                 dialer.afterSockets(() -> fail(done.cause()));
             }
         });
+        channel.flush();
     }
 
     /** How many it has begun. */

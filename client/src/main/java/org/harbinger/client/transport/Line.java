@@ -54,7 +54,7 @@ public interface Line {
 
         void failed(Throwable cause);
 
-        /** So many more bytes of the reply's body have come. */
+        /** The kernel has taken so many more bytes of a long request's body, or so many of the reply's have come. */
         default void progressed(int bytes) {}
     }
 

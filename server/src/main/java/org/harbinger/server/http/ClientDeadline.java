@@ -1,9 +1,12 @@
 package org.harbinger.server.http;
 
-/** The time that a client has to send one request, to read its reply, or to read one piece of a stream. */
+/** The time that a client has to send one request, to read its reply, or to read one piece of a stream. Bytes that move earn time back. */
 final class ClientDeadline {
     /** While its caller is short of memory, a client is overdue once it has done nothing for this long. */
     private static final long SHORT_TIMEOUT_NANOS = 1_000_000_000;
+
+    /** 2 kB a second keeps a client in time. That is a quarter of a link of 64 kbit/s. */
+    private static final long NANOS_A_BYTE = 500_000;
 
     private final Turn turn;
     private long startedNanos;
@@ -26,11 +29,12 @@ final class ClientDeadline {
     void restart(long nowNanos) {
         paused = false;
         startedNanos = nowNanos;
-        progressed(nowNanos);
-        turn.progressed(nowNanos);
+        progressed(nowNanos, 0);
     }
 
-    void progressed(long nowNanos) {
+    void progressed(long nowNanos, int bytes) {
+        startedNanos += Math.min(nowNanos - startedNanos, bytes * NANOS_A_BYTE);
+        turn.progressed(startedNanos);
         progressedNanos = nowNanos;
         shortOfMemory = false;
     }

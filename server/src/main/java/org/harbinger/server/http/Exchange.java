@@ -148,7 +148,7 @@ abstract class Exchange {
         if (!part.isReadable()) {
             return;
         }
-        progressed();
+        progressed(part.readableBytes());
         if (body != null) {
             try {
                 body.add(part);
@@ -281,8 +281,8 @@ abstract class Exchange {
     }
 
     /** The client has sent more of the request, or taken more of the reply. */
-    final void progressed() {
-        deadline.progressed(System.nanoTime());
+    final void progressed(int bytes) {
+        deadline.progressed(System.nanoTime(), bytes);
     }
 
     /**

@@ -229,7 +229,7 @@ final class Http2Replies {
                         if (mayExpire) {
                             expiring.remove(this);
                         }
-                        exchange.progressed();
+                        exchange.progressed(pieceBytes);
                         if (done.isSuccess() && last) {
                             whenSent.run();
                         } else if (done.isSuccess() && exchange.takesTurns()) {

@@ -42,6 +42,9 @@ final class Transfer implements HttpLane.Blocked {
     private boolean chunked;
     private boolean headOnly;
     private int pieces;
+    /** Written since the exchange was last told of progress. */
+    private int untoldBytes;
+
     private long blockedNanos;
     private @Nullable Cancellable expiry;
 
@@ -94,6 +97,7 @@ final class Transfer implements HttpLane.Blocked {
 
     private void write(Http1Encoder encoder, ByteBuf piece) {
         ExpiryGuard.of(context.channel()).keepRoomFor(content);
+        untoldBytes += piece.readableBytes();
         ChannelFuture written = writer.write(content, framed(encoder, piece));
         piece.release();
         boolean taken = written.isDone();
@@ -138,7 +142,8 @@ final class Transfer implements HttpLane.Blocked {
     }
 
     private void carryOn(boolean written) {
-        exchange.progressed();
+        exchange.progressed(untoldBytes);
+        untoldBytes = 0;
         if (!written) {
             cut();
         } else if (isDone()) {

@@ -14,8 +14,9 @@ final class Turn {
         caller = lastCaller;
     }
 
-    void progressed(long nowNanos) {
-        sinceNanos = nowNanos;
+    /** Of a connection's streams, the one that has made the latest progress counts. */
+    void progressed(long atNanos) {
+        sinceNanos = atNanos - sinceNanos > 0 ? atNanos : sinceNanos;
     }
 
     void handlingBegan() {
