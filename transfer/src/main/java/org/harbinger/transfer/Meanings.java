@@ -36,6 +36,9 @@ final class Meanings {
     private static final Pattern NAMES_GOOD = Pattern.compile("(?i).*(?<!in)valid(?!at).*");
     private static final Pattern NAMES_BAD = Pattern.compile("(?i).*(invalid|error|fault|suspect|outlier|flagged).*");
 
+    private static final Pattern NAMES_TAKEN = Pattern.compile(
+            "(is)?(occup.*|ocupad.*|taken|busy|parked|presence|present|detected|belegt|besetzt|bezet)");
+
     /** What one column says of a row. */
     private record Statement(Qualifier column, String text) {}
 
@@ -75,6 +78,9 @@ final class Meanings {
 
     private final Map<Kind, Meaning> converted = new HashMap<>();
     private Prose prose = new Prose();
+
+    /** The name of the value's column if that speaks of being taken, or else empty. */
+    private String occupancyColumn = "";
 
     Meanings(Units units, Times times) {
         this.units = units;
@@ -214,6 +220,10 @@ final class Meanings {
             }
         }
         requireUnit(meaning, kind);
+        if (!occupancyColumn.isEmpty() && kind.unit().equals(Kind.PARKING_BAY.unit()) && !units.converts(meaning.unit)) {
+            throw new BadFile("the column " + occupancyColumn + " seems to have 1 for taken, but " + kind.name()
+                    + " has 1 for free; give --convert=-1+1 to exchange them, or --convert 1 if it has 1 for free");
+        }
     }
 
     private void requireUnit(Meaning meaning, Kind kind) {
@@ -280,6 +290,12 @@ final class Meanings {
         if (qualifiers.size() == MAX_MEANINGS) {
             qualifiers.clear();
         }
-        return qualifiers.computeIfAbsent(row.layout(), layout -> Qualifiers.of(layout, units, times::isZone));
+        return qualifiers.computeIfAbsent(row.layout(), layout -> {
+            ColumnName value = layout.nameOf(Column.VALUE);
+            if (value != null && value.words().stream().anyMatch(NAMES_TAKEN.asMatchPredicate())) {
+                occupancyColumn = value.text();
+            }
+            return Qualifiers.of(layout, units, times::isZone);
+        });
     }
 }

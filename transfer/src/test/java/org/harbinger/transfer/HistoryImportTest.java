@@ -1,5 +1,6 @@
 package org.harbinger.transfer;
 
+import java.util.function.Function;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -37,6 +38,27 @@ class HistoryImportTest {
     HistoryImportTest(@TempDir Path folder) {
         desk = new Desk(folder);
         desk.register(Sensor.of("a", "air-monitor", "g", 1, 2));
+    }
+
+    @Test
+    void aColumnOfOccupancyIsNotTakenForFreeBays() throws IOException {
+        desk.register(Sensor.of("bay", "parking-bay", "g", 1, 2));
+        desk.columns.put(Column.VALUE, "is_occupied");
+        String file = "id,time,is_occupied\nbay,1790000000,0\nbay,1790000600,1\n";
+        Function<List<String>, HistoryImport.Options> converting = rules -> new HistoryImport.Options(
+                null, desk.historyOptions.times(), new Units(rules), null, "changes", false, false);
+
+        desk.historyOptions = converting.apply(List.of());
+        assertThatThrownBy(() -> desk.loadHistory(file)).hasMessageContainingAll("is_occupied", "--convert=-1+1");
+        assertThat(desk.registry.models).isEmpty();
+
+        desk.historyOptions = converting.apply(List.of("-1+1"));
+        desk.loadHistory(file);
+        byte[] exchanged = desk.registry.models.get("bay");
+        desk.columns.clear();
+        desk.historyOptions = converting.apply(List.of());
+        desk.loadHistory("id,time,value\nbay,1790000000,1\nbay,1790000600,0\n");
+        assertThat(exchanged).isNotNull().isEqualTo(desk.registry.models.get("bay"));
     }
 
     @Test
