@@ -36,8 +36,8 @@ final class Meanings {
     private static final Pattern NAMES_GOOD = Pattern.compile("(?i).*(?<!in)valid(?!at).*");
     private static final Pattern NAMES_BAD = Pattern.compile("(?i).*(invalid|error|fault|suspect|outlier|flagged).*");
 
-    private static final Pattern NAMES_TAKEN = Pattern.compile(
-            "(is)?(occup.*|ocupad.*|taken|busy|parked|presence|present|detected|belegt|besetzt|bezet)");
+    private static final Pattern NAMES_TAKEN =
+            Pattern.compile("(is)?(occup.*|ocupad.*|taken|busy|parked|presence|present|detected|belegt|besetzt|bezet)");
 
     /** What one column says of a row. */
     private record Statement(Qualifier column, String text) {}
@@ -220,7 +220,9 @@ final class Meanings {
             }
         }
         requireUnit(meaning, kind);
-        if (!occupancyColumn.isEmpty() && kind.unit().equals(Kind.PARKING_BAY.unit()) && !units.converts(meaning.unit)) {
+        if (!occupancyColumn.isEmpty()
+                && kind.unit().equals(Kind.PARKING_BAY.unit())
+                && !units.converts(meaning.unit)) {
             throw new BadFile("the column " + occupancyColumn + " seems to have 1 for taken, but " + kind.name()
                     + " has 1 for free; give --convert=-1+1 to exchange them, or --convert 1 if it has 1 for free");
         }

@@ -37,9 +37,12 @@ final class WatchCheck {
     /** What a watch last said of a sensor. */
     private record Said(Label label, boolean hasReading, long receivedMillis) {}
 
-    /** A reading that a search, sent at {@code askedMillis}, was the first to show. No watch had it before {@code earliestMillis}. */
-    private record Shown(long seq, long askedMillis, long earliestMillis, long receivedNanos) {
-        static final Shown NOTHING = new Shown(0, 0, 0, Long.MIN_VALUE);
+    /**
+     * A reading that a search was the first to show. No watch had it before {@code earliestMillis}. The search may have looked at any moment
+     * from {@code askedMillis}, so a slow one says nothing of what was saved before it was answered at {@code sentMillis}.
+     */
+    private record Shown(long seq, long askedMillis, long sentMillis, long earliestMillis, long receivedNanos) {
+        static final Shown NOTHING = new Shown(0, 0, 0, 0, Long.MIN_VALUE);
     }
 
     /** What one watch has said so far. */
@@ -86,7 +89,12 @@ final class WatchCheck {
                         Math.max(last.askedMillis(), monotonic.contactMillis(sensors[row], rows.seq(row)));
                 seqs.put(
                         page.receivedMillis(),
-                        new Shown(rows.seq(row), page.sentMillis(), earliestMillis, page.receivedNanos()));
+                        new Shown(
+                                rows.seq(row),
+                                page.askedMillis(),
+                                page.sentMillis(),
+                                earliestMillis,
+                                page.receivedNanos()));
                 seqs.headMap(seqs.floorKey(page.receivedMillis() - LAG_MILLIS - SILENCE_MILLIS))
                         .clear();
             }
@@ -208,8 +216,8 @@ final class WatchCheck {
                 ? Math.max(said.receivedMillis(), view.resumedMillis) >= shown.earliestMillis()
                 : isDisturbed(record);
         return isHidden
-                || faults.hasForcedRecovery(shown.askedMillis(), nowMillis)
-                || roster.isWrittenTo(sensor, shown.askedMillis(), nowMillis);
+                || faults.hasForcedRecovery(shown.sentMillis(), nowMillis)
+                || roster.isWrittenTo(sensor, shown.sentMillis(), nowMillis);
     }
 
     /** The event shows all that was saved before this time. */

@@ -15,6 +15,7 @@ import org.harbinger.api.Range;
 import org.harbinger.api.WatchEvent;
 import org.harbinger.lab.evidence.FaultLog;
 import org.harbinger.lab.evidence.LoggedContact;
+import org.harbinger.lab.evidence.QueryRecord;
 import org.harbinger.lab.evidence.ReceivedPage;
 import org.harbinger.lab.evidence.RecentContacts;
 import org.harbinger.lab.evidence.Roster;
@@ -57,6 +58,21 @@ class WatchCheckTest {
         readingArrives(12_000);
 
         assertThat(findingsOnceTheReadingIsDue()).singleElement().asString().contains("d0 is still at #0");
+    }
+
+    /** The search looked as soon as it was asked. Only one that was asked after the watch's row shows that the row lacked the reading. */
+    @ParameterizedTest
+    @CsvSource({"9000, 0", "12400, 1"})
+    void takesNoBoundFromTheEndOfASlowSearch(long askedMillis, int findings) {
+        readingArrives(12_000);
+        watchSendsTheRow(12_300);
+        Answer old = answer(true, showing(0, SEQ - 1, TOO_FEW));
+        Answer slow = new Answer(old.counts(), 0, old.rows(), true, List.of(), null, 14_000);
+        checker.exchange(QueryRecord.of(Street.request(0, ANY_VALUE), askedMillis, slow, 14_000));
+
+        assertThat(findingsOnceTheReadingIsDue())
+                .filteredOn(each -> each.contains("d0 is still at #0"))
+                .hasSize(findings);
     }
 
     @ParameterizedTest
