@@ -1,6 +1,6 @@
-# A push that is tried again can lack a refusal
+# A push that was tried again could lack a refusal
 
-**Open.** It breaks P126 in its report only: the right value is kept. [An independent check](../checking-slow-servers-and-speed.md) saw it once in 47 cases, while two servers were paused in turn.
+It broke P126 in its report only: the right value was kept. [An independent check](../checking-slow-servers-and-speed.md) saw it once in 47 cases, while two servers were paused in turn.
 
 **Steps.** A request has a second value for the time of a sensor's reading, and then a later reading. The shard saves it, and its leader fails before the reply arrives. The server tries again, and lists no line as refused.
 
@@ -12,4 +12,8 @@
 | Refuse every late push | Each repeat of a batch would be refused. |
 | Answer 503 whenever a try's outcome is unknown | The app's own second try has the same fault, and every failover would fail pushes. |
 
-**Test.** `RetriedPushTest` passes with no fault, and is expected to fail with the lost reply.
+**Fix.** Those options were weighed for this bug alone. From cluster version 11 a shard [remembers its recent pushes](../every-push-has-a-line.md) for the feed's sake, so the second try finds the first value and refuses the second again. If the first is no longer remembered, the second is kept as a `late` line.
+
+**Cost.** None beyond that memory's.
+
+**Test.** `RetriedPushTest`, with no fault and with the lost reply.

@@ -15,8 +15,10 @@ And a span that agreed with the last exact push was dropped as late, together wi
 
 Our first version let a repeat with `as_of` pass for a correction, which ended the doubt. We saw that by reading. A push with the time of the last exact one now leaves the doubt alone.
 
-**Left.** A span that begins before the last exact push, and ends no later than an earlier span, cannot be told from a repeat. It has no line. A sensor that was unchecked stays so, but one whose pushes had agreed keeps their label.
+**What that left.** A span that began before the last exact push, and ended no later than an earlier span, could not be told from a repeat. It had no line. A sensor that was unchecked stayed so, but one whose pushes had agreed kept their label.
 An independent check found that: 0 between 150 and 900 ms, 0 at 300, and 9 between 200 and 600 give a sure label by the 0. It takes two sources, and a span that lies inside the one before it.
-To dispute every such span would put a sensor in doubt at each repeat of a batch. Telling the two apart takes the start of the last span, which is a new stored field. `SpanOrdersTest` has an expected failure.
+To dispute every such span would put a sensor in doubt at each repeat of a batch. Telling the two apart takes the start of the last span, which is a new stored field.
+
+**Second fix.** Cluster version 11 stores [the pushes that may be the last](../sure-by-the-set.md), with their starts, and a sensor is sure only if those agree. Such a span also [has its line](../every-push-has-a-line.md). `SpanOrdersTest` now tries every order, inner spans included.
 
 **Tests.** `UncertainTimesTest`, with 1,500 random pushes and repeats, and `FeedLinesOfASensorTest`.

@@ -97,7 +97,7 @@ class FleetTraffic:
         readings = []
         for id in random.sample(fleet.PUSHED, 4):
             taken = self._taken[id]
-            taken.append((id, len(taken) + 1, int(now())))
+            taken.append((id, len(taken) + 1, _exact(now())))
             readings.append(taken[-1] if random.random() < 0.7 else random.choice(taken[-5:]))
         exchange, reply = self._send(readings, self.sources.keys["http"])
         self.api.save("push", via="http", readings=readings, refused=reply and reply["refused"], **exchange)
@@ -108,7 +108,7 @@ class FleetTraffic:
         self.api.save("forbidden push", refused=reply and reply["refused"], **exchange)
 
     def publish(self) -> None:
-        (id, value), t0 = next(self._uplinks), int(now())
+        (id, value), t0 = next(self._uplinks), _exact(now())
         uplink = f'{{"time":"{rfc_3339(t0)}","deviceInfo":{{"devEui":"{id}"}},"fPort":1,"object":{{"level":{value}}}}}'
         topic = f"application/1/device/{id}/event/up"
         subprocess.run(["mosquitto_pub", "-p", BROKER_PORT, "-q", "1", "-t", topic, "-m", uplink], check=True)
@@ -122,6 +122,11 @@ class FleetTraffic:
     def _send(self, readings: list[Reading], key: str) -> tuple[Exchange, Any]:
         lines = [{"id": id, "value": value, "taken_at": rfc_3339(taken)} for id, value, taken in readings]
         return self.api.http.call("POST", "/v1/readings", lines, {"X-Api-Key": key}, timeout_s=3)
+
+
+def _exact(millis: float) -> int:
+    """A time in whole seconds would stand for any moment of that second, and the checks take each time to be exact."""
+    return int(millis) - 1 if int(millis) % 1000 == 0 else int(millis)
 
 
 def _register(api: Api) -> None:
