@@ -16,6 +16,8 @@ A ranking of 10,000 with a verified first row, a watch's snapshot, an OGC page a
 - Replies that Jackson writes from users' texts go into pieces that are charged as they are added (`Request.replyWithin`). They used to be in memory up to four times.
 - A control character no longer goes through `String.formatted`, which had held a loop for 2 s.
 
+The feed had the opposite fault: a request was charged 6 MB for its whole wait, and held nothing. It is now charged when its shards have lines to give (`WaitingReaderTest`).
+
 **Another option** was to have `Bytes.reserve` charge as it grows. A refusal could then come after the headers, and so only as a reset. With a bound that is known beforehand, it is always a 429.
 
 **Test.** `PieceSizesTest` draws forms, formats, compression and the worst texts and numbers. Both scripts now get only 200s.

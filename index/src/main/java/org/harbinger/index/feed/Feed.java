@@ -3,7 +3,6 @@ package org.harbinger.index.feed;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.FeedGap;
@@ -69,6 +68,15 @@ public final class Feed {
         }
     }
 
+    /** Whoever asks for a page. */
+    public interface Asker {
+        /** Asked before each further look for news. */
+        boolean keepsWaiting();
+
+        /** Told, on any thread, each time that lines are about to be fetched. It may refuse the request. */
+        default void makeRoom() {}
+    }
+
     /** {@code refresh} brings {@code topology} up to date, with all that was acknowledged before the call. */
     public Feed(
             Host host,
@@ -123,13 +131,9 @@ public final class Feed {
         return copies.backlog().holdsUp(group);
     }
 
-    /**
-     * Gives the next page, which is empty if nothing came within the wait. Fails with a {@link Refusal}.
-     *
-     * @param keepsWaiting asked before each further look for news
-     */
-    public CompletableFuture<FeedPage> read(Ask ask, BooleanSupplier keepsWaiting) {
-        return awaitNews(ask, keepsWaiting)
+    /** Gives the next page, which is empty if nothing came within the wait. Fails with a {@link Refusal}. */
+    public CompletableFuture<FeedPage> read(Ask ask, Asker asker) {
+        return awaitNews(ask, asker)
                 .thenCompose(page ->
                         page.cursor().equals(ask.after) ? CompletableFuture.completedFuture(page) : withReceipt(page));
     }
@@ -161,7 +165,7 @@ public final class Feed {
         return metadata.servers().size() == 1;
     }
 
-    private CompletableFuture<FeedPage> awaitNews(Ask ask, BooleanSupplier keepsWaiting) {
+    private CompletableFuture<FeedPage> awaitNews(Ask ask, Asker asker) {
         return Futures.attempt(() -> {
             requireAvailable();
             long endNanos = clock.monotonicNanos() + ask.waitMillis * 1_000_000;
@@ -173,7 +177,7 @@ public final class Feed {
                 return patiently(() -> start(ask.kind == null ? "" : ask.kind, after != null))
                         .thenCompose(start -> givesOnlyCursor
                                 ? CompletableFuture.completedFuture(start)
-                                : follow(Cursor.parse(start.cursor()), ask, endNanos, keepsWaiting));
+                                : follow(Cursor.parse(start.cursor()), ask, endNanos, asker));
             }
             Cursor cursor = Cursor.parse(after);
             String kind = cursor.head().getKind();
@@ -185,19 +189,19 @@ public final class Feed {
                             : "must be the cursor's, " + kind);
             long sinceMillis = Math.abs(clock.wallMillis() - cursor.head().getCaughtUpAtMs());
             return pause(Math.min(ask.waitMillis, POLL_MILLIS - sinceMillis))
-                    .thenCompose(_ -> follow(cursor, ask, endNanos, keepsWaiting));
+                    .thenCompose(_ -> follow(cursor, ask, endNanos, asker));
         });
     }
 
-    private CompletableFuture<FeedPage> follow(Cursor cursor, Ask ask, long endNanos, BooleanSupplier keepsWaiting) {
-        return patiently(() -> page(cursor, ask.limit)).thenCompose(page -> {
+    private CompletableFuture<FeedPage> follow(Cursor cursor, Ask ask, long endNanos, Asker asker) {
+        return patiently(() -> page(cursor, ask.limit, asker)).thenCompose(page -> {
             long leftMillis = (endNanos - clock.monotonicNanos()) / 1_000_000;
             boolean isNews = page.gap() != null || !page.readings().isEmpty();
-            if (isNews || leftMillis <= (page.more() ? -OVERTIME_MILLIS : 0) || !keepsWaiting.getAsBoolean()) {
+            if (isNews || leftMillis <= (page.more() ? -OVERTIME_MILLIS : 0) || !asker.keepsWaiting()) {
                 return CompletableFuture.completedFuture(page);
             }
             return pause(page.more() ? 0 : Math.min(leftMillis, POLL_MILLIS))
-                    .thenCompose(_ -> follow(Cursor.parse(page.cursor()), ask, endNanos, keepsWaiting));
+                    .thenCompose(_ -> follow(Cursor.parse(page.cursor()), ask, endNanos, asker));
         });
     }
 
@@ -215,7 +219,7 @@ public final class Feed {
         return outline(metadata, fresh, 0).thenCompose(read -> now ? read.fromNow(fresh) : read.fromOldest(fresh));
     }
 
-    private CompletableFuture<FeedPage> page(Cursor cursor, int limit) {
+    private CompletableFuture<FeedPage> page(Cursor cursor, int limit, Asker asker) {
         Topology metadata = settledMetadata();
         if (cursor.head().getClusterId() != metadata.clusterId()) {
             FeedGap gap = new FeedGap(FeedGap.Cause.OTHER_CLUSTER, 0, clock.wallMillis());
@@ -230,7 +234,7 @@ public final class Feed {
         }
         boolean isDisowned = isAlone(metadata) && receipts.disowns(cursor.head());
         return outline(metadata, cursor, limit)
-                .thenComposeAsync(read -> read.after(cursor, isDisowned), host.background());
+                .thenComposeAsync(read -> read.after(cursor, isDisowned, asker::makeRoom), host.background());
     }
 
     private Topology settledMetadata() {

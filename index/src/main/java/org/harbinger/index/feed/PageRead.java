@@ -54,8 +54,8 @@ record PageRead(
                 .thenApply(start -> empty(start, false));
     }
 
-    /** {@code isDisowned} is as {@link Receipts#disowns} says. */
-    CompletableFuture<FeedPage> after(Cursor given, boolean isDisowned) {
+    /** {@code isDisowned} is as {@link Receipts#disowns} says. {@code makeRoom} runs before any line is fetched. */
+    CompletableFuture<FeedPage> after(Cursor given, boolean isDisowned, Runnable makeRoom) {
         Cursor cursor = withEveryKind(given);
         Cause broken = breakInHistory(given, cursor, isDisowned);
         if (broken != null) {
@@ -76,7 +76,11 @@ record PageRead(
             Cursor told = cursor.with(cursor.head().toBuilder().clearRecoveryStamp());
             return CompletableFuture.completedFuture(gap(told, Cause.RECOVERY, 0, recovery));
         }
-        return hasNews ? read(cursor) : CompletableFuture.completedFuture(empty(cursor, false));
+        if (!hasNews) {
+            return CompletableFuture.completedFuture(empty(cursor, false));
+        }
+        makeRoom.run();
+        return read(cursor);
     }
 
     private @Nullable Cause breakInHistory(Cursor given, Cursor ofPresentKinds, boolean isDisowned) {

@@ -5,6 +5,7 @@ import java.io.ByteArrayOutputStream;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongConsumer;
 import java.util.stream.Gatherers;
 import org.harbinger.api.FeedGap;
@@ -65,18 +66,33 @@ public final class FeedRoute {
                 parameters.optional("after"),
                 parameters.integer("limit", FeedPage.MOST_READINGS),
                 (long) Math.floor(1_000 * parameters.number("wait_s", 0)));
-        request.hold(READING_BYTES * ask.limit());
         enter(request.caller());
         try {
-            FeedPage page = node.feed()
-                    .read(ask, () -> !stopping && !request.isAbandoned())
-                    .join();
+            FeedPage page = node.feed().read(ask, askerOf(request, ask.limit())).join();
             request.requireStillAllowed();
             FeedGap gap = page.gap();
             return gap == null ? replyWith(page, request) : replyWith(gap, page.cursor());
         } finally {
             leave(request.caller());
         }
+    }
+
+    /** A request that only waits has no lines, and so is charged for them only once there are some. */
+    private Feed.Asker askerOf(Request request, int limit) {
+        AtomicBoolean held = new AtomicBoolean();
+        return new Feed.Asker() {
+            @Override
+            public boolean keepsWaiting() {
+                return !stopping && !request.isAbandoned();
+            }
+
+            @Override
+            public void makeRoom() {
+                if (!held.getAndSet(true)) {
+                    request.hold(READING_BYTES * limit);
+                }
+            }
+        };
     }
 
     private Reply replyWith(FeedPage page, Request request) {
