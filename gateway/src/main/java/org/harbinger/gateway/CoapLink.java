@@ -7,6 +7,7 @@ import java.net.SocketAddress;
 import java.net.URI;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -21,6 +22,7 @@ import org.eclipse.californium.core.coap.OptionSet;
 import org.eclipse.californium.core.coap.Request;
 import org.eclipse.californium.core.coap.Response;
 import org.eclipse.californium.core.coap.Token;
+import org.eclipse.californium.core.coap.option.StandardOptionRegistry;
 import org.eclipse.californium.elements.AddressEndpointContext;
 import org.eclipse.californium.elements.util.Bytes;
 import org.harbinger.runtime.Clock;
@@ -56,6 +58,9 @@ final class CoapLink implements DeviceLink, AutoCloseable {
     public Optional<Answer> ask(Device device, Duration patience) throws IOException {
         Request request = get(device.url());
         request.setConfirmable(false).setToken(Bytes.createBytes(random, TOKEN_BYTES));
+        if (device.format().measuresOnRequest()) {
+            request.getOptions().addOtherOption(StandardOptionRegistry.REQUEST_TAG.create(newTag()));
+        }
         InetSocketAddress address = request.getDestinationContext().getPeerAddress();
         Key key = new Key(address, request.getToken());
         Exchange exchange = new Exchange(ids.take(address), new CompletableFuture<>());
@@ -69,6 +74,21 @@ final class CoapLink implements DeviceLink, AutoCloseable {
         } finally {
             exchanges.remove(key);
         }
+    }
+
+    /**
+     * A device ignores a Request-Tag (RFC 9175), and a proxy must make it part of its cache's key (RFC 7252, 5.4.2 and 5.6). A small
+     * parser that misses the two bytes of so high an option's number stops at this tag's end, as at a payload's marker.
+     */
+    private byte[] newTag() {
+        byte[] tag = Bytes.createBytes(random, 8);
+        Arrays.fill(tag, 6, 8, (byte) 0xff);
+        return tag;
+    }
+
+    /** As {@link MessageIds#noteServersTime}. */
+    void noteServersTime(long millis) {
+        ids.noteServersTime(millis);
     }
 
     /** With no destination set, the library would look the name up itself. */

@@ -31,6 +31,12 @@ public record Device(URI url, ReplyFormat format, List<Header> headers, String s
         return !sharedName.isEmpty() && sharedName.equals(other.sharedName);
     }
 
+    /** For two rows at one URL. A header or a login may choose what is answered, so a reply holds only for rows that would ask alike. */
+    boolean asksAs(Device other) {
+        return headers.equals(other.headers)
+                && (isLwm2m() || new Authority(url).authorization().equals(new Authority(other.url).authorization()));
+    }
+
     public boolean isLwm2m() {
         return url.getScheme().equals(Lwm2mUrl.SCHEME);
     }

@@ -17,14 +17,19 @@ public interface DeviceLink {
      *
      * @param cachedMillis its age, if that is not in the body, as when it may have come from a cache
      * @param flaw why the body cannot be used, in words for the operator; empty if it can
+     * @param isGarbled whether the flaw is in what the device said of the sensor, where otherwise it said nothing
      */
-    record Answer(byte[] body, OptionalLong cachedMillis, String flaw) implements Answers {
+    record Answer(byte[] body, OptionalLong cachedMillis, String flaw, boolean isGarbled) implements Answers {
         public Answer(byte[] body, OptionalLong cachedMillis) {
-            this(body, cachedMillis, "");
+            this(body, cachedMillis, "", false);
         }
 
         public static Answer flawed(String flaw) {
-            return new Answer(new byte[0], OptionalLong.empty(), flaw);
+            return new Answer(new byte[0], OptionalLong.empty(), flaw, false);
+        }
+
+        public static Answer garbled(Unusable why) {
+            return new Answer(new byte[0], OptionalLong.empty(), "the reply " + why.getMessage(), true);
         }
 
         @Override

@@ -90,6 +90,7 @@ public final class DeviceRadio implements Radio, AutoCloseable {
     @Override
     public void noteServersTime(long millis) {
         clock.noteServersTime(millis);
+        coap.noteServersTime(millis);
     }
 
     /** Takes up a changed list. Any thread. */
@@ -145,10 +146,10 @@ public final class DeviceRadio implements Radio, AutoCloseable {
         Reply reply = replyIn(device, Optional.of(answer), sentMillis);
         long cachedMillis = answer.cachedMillis().orElse(0);
         long ageMillis = reply.ageMillis().orElse(0);
+        long tookNanos = 1_000_000 * Math.max(0, clock.wallMillis() - sentMillis);
         if (hasUsefulValue(reply)) {
             siblingValues.offer(
-                    new PushedReading(sibling, reply.value(), sentMillis - ageMillis, reply.isBoolean()),
-                    1_000_000 * Math.max(0, clock.wallMillis() - sentMillis));
+                    new PushedReading(sibling, reply.value(), sentMillis - ageMillis, reply.isBoolean()), tookNanos);
         } else if (reply.result() == Result.RESULT_OUT_OF_SERVICE && cachedMillis <= Payloads.OLDEST_USEFUL_MILLIS) {
             // A fault with no time holds as of the answer. One beside a stored sample began just after that, at the
             // earliest.
@@ -164,6 +165,12 @@ public final class DeviceRadio implements Radio, AutoCloseable {
                 // precedes.
                 siblingValues.accept(PushedReading.outOfService(sibling, faultMillis - 1));
             }
+        } else if (reply.result() != Result.RESULT_OUT_OF_SERVICE
+                && reply.ageMillis().isEmpty()) {
+            Payloads.doubtMillis(answer, device.format(), sentMillis).ifPresent(millis -> {
+                LOG.info("{}: {}", sibling, reply.problem());
+                siblingValues.offer(PushedReading.unknown(sibling, millis), tookNanos);
+            });
         }
     }
 

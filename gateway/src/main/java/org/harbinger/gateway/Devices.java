@@ -80,10 +80,11 @@ final class Devices {
 
     /** Visits the other sensors whose values are in this one's replies. */
     void forEachSibling(String sensor, BiConsumer<String, Device> visitor) {
-        Resource shared = resourceOf(Objects.requireNonNull(of(sensor)).url());
-        for (String other : byResource.getOrDefault(shared, List.of())) {
-            if (!other.equals(sensor)) {
-                visitor.accept(other, Objects.requireNonNull(of(other)));
+        Device asked = Objects.requireNonNull(of(sensor));
+        for (String other : byResource.getOrDefault(resourceOf(asked.url()), List.of())) {
+            Device its = Objects.requireNonNull(of(other));
+            if (!other.equals(sensor) && its.asksAs(asked)) {
+                visitor.accept(other, its);
             }
         }
     }

@@ -75,8 +75,18 @@ final class HeaderAge {
                 .max();
     }
 
+    /** Whether they say if the reply was stored, one way or the other. */
+    static boolean speaksOfCache(HttpHeaders headers) {
+        return headers.contains(HttpHeaderNames.AGE)
+                || headers.entries().stream().map(HeaderAge::nameOf).anyMatch(ABOUT_A_CACHE.asMatchPredicate());
+    }
+
+    private static String nameOf(Map.Entry<String, String> header) {
+        return header.getKey().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+
     private static boolean mayShowHit(Map.Entry<String, String> header) {
-        String name = header.getKey().toLowerCase(Locale.ROOT).replace('_', '-');
+        String name = nameOf(header);
         return ABOUT_A_CACHE.matcher(name).matches()
                 && !MISS_BY_NAME.matcher(name + ": " + header.getValue()).matches()
                 && !Stream.of(header.getValue().split(",", -1))

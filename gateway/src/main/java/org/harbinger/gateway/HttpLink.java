@@ -55,6 +55,7 @@ final class HttpLink implements DeviceLink {
     private final Clock clock;
     private final Addresses addresses;
     private final SslContext tls;
+    private final HiddenCaches caches = new HiddenCaches();
 
     HttpLink(EventLoopGroup loops, Clock clock, Addresses addresses, TlsFiles files) throws IOException {
         this.tls = SslContextBuilder.forClient()
@@ -94,7 +95,7 @@ final class HttpLink implements DeviceLink {
                                 .addLast(
                                         new HttpClientCodec(lenient, false, false),
                                         new Aggregator(),
-                                        new Exchange(device, sentMillis, answer));
+                                        new Exchange(device, caches, sentMillis, answer));
                     }
                 })
                 .connect(addresses.of(device.url()));
@@ -113,14 +114,18 @@ final class HttpLink implements DeviceLink {
 
     private static final class Exchange extends SimpleChannelInboundHandler<FullHttpResponse> {
         private final Device device;
+        private final HiddenCaches caches;
+        private final String mark;
         private final long sentMillis;
         private final CompletableFuture<Optional<Answer>> answer;
 
         /** The answer, unless its number goes on. */
         private Optional<Answer> received = Optional.empty();
 
-        Exchange(Device device, long sentMillis, CompletableFuture<Optional<Answer>> answer) {
+        Exchange(Device device, HiddenCaches caches, long sentMillis, CompletableFuture<Optional<Answer>> answer) {
             this.device = device;
+            this.caches = caches;
+            this.mark = caches.markFor(device);
             this.sentMillis = sentMillis;
             this.answer = answer;
         }
@@ -129,7 +134,8 @@ final class HttpLink implements DeviceLink {
         public void channelActive(ChannelHandlerContext context) {
             URI url = device.url();
             String target = (url.getRawPath().isEmpty() ? "/" : url.getRawPath())
-                    + (url.getRawQuery() == null ? "" : "?" + url.getRawQuery());
+                    + (url.getRawQuery() == null ? "" : "?" + url.getRawQuery())
+                    + (mark.isEmpty() ? "" : (url.getRawQuery() == null ? "?" : "&") + mark);
             FullHttpRequest request = new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, target);
             Authority authority = new Authority(url);
             authority.authorization().ifPresent(login -> request.headers().set(HttpHeaderNames.AUTHORIZATION, login));
@@ -187,6 +193,10 @@ final class HttpLink implements DeviceLink {
         private Answer answerIn(FullHttpResponse response) {
             if (response.decoderResult().isFailure()) {
                 return Answer.flawed("the reply is not valid HTTP");
+            }
+            Optional<String> cached = caches.flawIn(response, device, mark);
+            if (cached.isPresent()) {
+                return Answer.flawed(cached.get());
             }
             if (response.status().equals(HttpResponseStatus.UNAUTHORIZED)) {
                 boolean digest = response.headers()

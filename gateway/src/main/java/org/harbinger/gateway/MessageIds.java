@@ -18,13 +18,17 @@ import org.harbinger.runtime.Clock;
  *
  * <p>Each id stands for a tick of 10 ms, and may be used once for each address and port, in the 20 s after that tick. So it
  * comes round after 307 s at the soonest, however many sensors share a proxy. Ticks count from 1970, so a restart need
- * remember nothing.
+ * remember nothing. A gateway's clock may have been stepped meanwhile, so the servers' is taken if the two disagree.
  */
 final class MessageIds {
     private static final int IDS = 1 << 15;
     private static final long TICK_MILLIS = 10;
     private static final long SAVED_TICKS = 2_000;
     private static final long FIRST_TICKS = 10;
+
+    /** Two starts that are each within this of the servers' time differ by less than a restart takes. */
+    private static final long APART_MILLIS = 500;
+
     private static final String ALGORITHM = "HmacSHA256";
 
     /** The request was not sent. */
@@ -38,8 +42,16 @@ final class MessageIds {
 
     private final Clock clock;
     private final SecretKeySpec key;
-    private final long startNanos;
-    private final long startMillis;
+    private final long ownLeadMillis;
+    private final long ownFirstTick;
+
+    /** How far the servers' time is ahead of the monotonic clock. A request that was held up gives too little, so the most counts. */
+    private long serversLeadMillis = Long.MIN_VALUE;
+
+    /** The clock that ticks are counted by, and the last tick that is not this boot's. They are fixed once an id has been taken. */
+    private long leadMillis;
+
+    private long firstTick;
     private final Map<InetSocketAddress, Long> lastTicks = new HashMap<>();
 
     /** Call once the port is held. It waits a few ticks, since those before may have been used by the port's last holder. */
@@ -52,13 +64,30 @@ final class MessageIds {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException("interrupted while opening the CoAP port");
         }
-        this.startMillis = clock.wallMillis();
-        this.startNanos = clock.monotonicNanos();
+        long startMillis = clock.wallMillis();
+        ownLeadMillis = startMillis - monotonicMillis();
+        ownFirstTick = startMillis / TICK_MILLIS - FIRST_TICKS;
+        leadMillis = ownLeadMillis;
+        firstTick = ownFirstTick;
+    }
+
+    /** Takes the time in a server's request, which was sent after this boot began. */
+    synchronized void noteServersTime(long millis) {
+        if (lastTicks.isEmpty() && millis - monotonicMillis() > serversLeadMillis) {
+            serversLeadMillis = millis - monotonicMillis();
+            boolean isApart = Math.abs(serversLeadMillis - ownLeadMillis) > APART_MILLIS;
+            leadMillis = isApart ? serversLeadMillis : ownLeadMillis;
+            firstTick = isApart ? millis / TICK_MILLIS - FIRST_TICKS : ownFirstTick;
+        }
+    }
+
+    private long monotonicMillis() {
+        return Math.floorDiv(clock.monotonicNanos(), 1_000_000);
     }
 
     synchronized int take(InetSocketAddress device) throws NoneFree {
-        long nowTick = (startMillis + (clock.monotonicNanos() - startNanos) / 1_000_000) / TICK_MILLIS;
-        long lastTick = lastTicks.getOrDefault(device, startMillis / TICK_MILLIS - FIRST_TICKS);
+        long nowTick = (leadMillis + monotonicMillis()) / TICK_MILLIS;
+        long lastTick = lastTicks.getOrDefault(device, firstTick);
         long tick = Math.max(lastTick, nowTick - SAVED_TICKS) + 1;
         if (tick > nowTick) {
             throw new NoneFree(device);

@@ -3,8 +3,10 @@ package org.harbinger.gateway;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -21,7 +23,7 @@ import tools.jackson.databind.json.JsonMapper;
  * age}, {@code in_service}, {@code is_renting} and {@code out_of_service}. A declared path takes the place of the standard
  * members that have its job. Any other member might say that the value is wrong or old, so the payload is then not used,
  * unless a {@code value_path} shows that the operator has looked at it. The standard members then count in each object on
- * the way to the value. See journal/declared-replies.md.
+ * the way to the value, and so do SenML's around a {@link DeclaredRecord}. See journal/declared-replies.md.
  */
 public final class Payload {
     private static final String VALUE = "value";
@@ -93,7 +95,11 @@ public final class Payload {
             throw new Unusable("does not say plainly whether the device is in service, at "
                     + Objects.toString(format.inServicePath(), String.join(" or ", SERVICE_FLAGS)));
         }
-        JsonNode given = valueMember();
+        // The base value counts only for a number. A word goes to the value map as it is.
+        JsonNode given = (inService ? DeclaredRecord.in(root, format) : Optional.<Senml.Resolved>empty())
+                .map(Senml.Resolved::value)
+                .filter(JsonNode::isNumber)
+                .orElse(valueMember());
         if (inService && !format.valueMap().isEmpty() && !given.isMissingNode()) {
             double mapped = format.valueMap().numberFor(given);
             if (Double.isNaN(mapped)) {
@@ -121,7 +127,7 @@ public final class Payload {
 
     /** How old it says that the value is. */
     public OptionalLong ageMillis() throws Unusable {
-        OptionalLong ageMillis = OptionalLong.empty();
+        OptionalLong ageMillis = Senml.ageMillis(senmlSeconds());
         for (JsonNode age : format.timePath() == null ? standard(AGE) : List.<JsonNode>of()) {
             double seconds = JsonValues.number(age);
             if (!(seconds >= 0)) {
@@ -143,7 +149,12 @@ public final class Payload {
             throw new Unusable("has no Unix time, or RFC 3339 time with an offset, at "
                     + Objects.toString(format.timePath(), "/" + TIME));
         }
-        return takenMillis;
+        return LongStream.concat(takenMillis.stream(), Senml.unixMillis(senmlSeconds()).stream())
+                .min();
+    }
+
+    private double senmlSeconds() throws Unusable {
+        return DeclaredRecord.in(root, format).map(Senml.Resolved::seconds).orElse(0.0);
     }
 
     /** Each {@code time} that {@link #takenMillis} has passed over, and that may say that the value is old. */

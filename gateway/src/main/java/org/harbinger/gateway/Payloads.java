@@ -2,6 +2,7 @@ package org.harbinger.gateway;
 
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
+import org.harbinger.gateway.DeviceLink.Answer;
 import org.harbinger.protocol.Radio.Reply;
 import org.harbinger.protocol.wire.Result;
 
@@ -47,6 +48,28 @@ final class Payloads {
         } catch (Unusable _) {
             return false;
         }
+    }
+
+    /**
+     * For an answer that gave no value that can be dated: from when it puts the sensor's last value in doubt. Empty if it is about
+     * something else, or is too old to matter.
+     */
+    static OptionalLong doubtMillis(Answer answer, ReplyFormat format, long sentMillis) {
+        if (!answer.flaw().isEmpty() && !answer.isGarbled()) {
+            return OptionalLong.empty();
+        }
+        long millis = sentMillis - answer.cachedMillis().orElse(0);
+        try {
+            Payload payload = Payload.of(answer.body(), format);
+            if (!answer.isGarbled() && !payload.speaksOfValue()) {
+                return OptionalLong.empty();
+            }
+            millis -= payload.ageMillis().orElse(0);
+            millis = Math.min(millis, payload.takenMillis().orElse(millis));
+        } catch (Unusable _) {
+            // It may be as new as the request.
+        }
+        return sentMillis - millis <= OLDEST_USEFUL_MILLIS ? OptionalLong.of(millis) : OptionalLong.empty();
     }
 
     /** An age counts back from the request, however slow the reply was, since the device may have answered at once. */

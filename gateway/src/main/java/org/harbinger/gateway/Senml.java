@@ -3,8 +3,8 @@ package org.harbinger.gateway;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
-import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
@@ -29,6 +29,17 @@ public final class Senml {
      */
     public record Resolved(String name, String unit, double seconds, JsonNode value) {}
 
+    /** An age stays one, since it counts from when the device sent it, however long the reply then took. */
+    public static OptionalLong ageMillis(double seconds) {
+        return seconds < 0
+                ? OptionalLong.of((long) Math.min(Math.ceil(-1_000 * seconds), Payload.UNKNOWN_AGE_MILLIS))
+                : OptionalLong.empty();
+    }
+
+    public static OptionalLong unixMillis(double seconds) {
+        return seconds > 0 ? OptionalLong.of((long) (1_000 * seconds)) : OptionalLong.empty();
+    }
+
     private Senml() {}
 
     /** One for each record, in their order. A record that has only base fields gives one with a missing value. */
@@ -41,7 +52,7 @@ public final class Senml {
         for (JsonNode record : pack) {
             for (String label : record.propertyNames()) {
                 check(label, record.get(label));
-                if (BASE_LABELS.contains(label)) {
+                if (isBase(label)) {
                     base.set(label, record.get(label));
                 }
             }
@@ -54,12 +65,20 @@ public final class Senml {
         return resolved;
     }
 
+    static boolean isBase(String label) {
+        return BASE_LABELS.contains(label);
+    }
+
+    static boolean isKnown(String label) {
+        return TEXT_LABELS.contains(label) || NUMBER_LABELS.contains(label) || VALUE_LABELS.contains(label);
+    }
+
     private static void check(String label, JsonNode field) throws Unusable {
         if (TEXT_LABELS.contains(label) ? !field.isString() : NUMBER_LABELS.contains(label) && !isFinite(field)) {
             throw new Unusable("has a SenML field " + label + " that is not a plain "
                     + (TEXT_LABELS.contains(label) ? "text" : "number"));
         }
-        if (Stream.of(TEXT_LABELS, NUMBER_LABELS, VALUE_LABELS).noneMatch(known -> known.contains(label))) {
+        if (!isKnown(label)) {
             throw new Unusable("has the unknown SenML label " + label);
         }
         if (label.equals("bver") && JsonValues.number(field) > VERSION) {

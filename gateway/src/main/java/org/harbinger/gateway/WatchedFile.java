@@ -1,7 +1,9 @@
 package org.harbinger.gateway;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
@@ -31,6 +33,9 @@ public final class WatchedFile<T> {
     private Optional<Version> lastRead;
     private Optional<Version> lastSeen;
 
+    /** Whether the version that was last read could not be opened. Mending that, as with chmod, leaves the version as it is. */
+    private boolean wasShut;
+
     /** Reads it for the first time, and throws if that fails. */
     public WatchedFile(Path file, Reader<T> reader) throws IOException {
         this.file = file;
@@ -55,10 +60,12 @@ public final class WatchedFile<T> {
         Optional<Version> found = versionOf(file);
         boolean settled = found.equals(lastSeen);
         lastSeen = found;
-        if (!settled || found.equals(lastRead)) {
+        boolean isRetry = found.equals(lastRead);
+        if (!settled || (isRetry && !wasShut)) {
             return;
         }
         lastRead = found;
+        wasShut = false;
         try {
             T changed = reader.read();
             if (versionOf(file).equals(found)) {
@@ -67,8 +74,11 @@ public final class WatchedFile<T> {
                 LOG.info("Took up the changed {}", file);
             }
         } catch (IOException | RuntimeException unusable) {
-            String why = found.isEmpty() ? "it is missing" : unusable.getMessage();
-            LOG.warn("Cannot use the changed {}, so the last good version stays in force: {}", file, why);
+            wasShut = unusable instanceof FileSystemException || unusable instanceof FileNotFoundException;
+            if (!isRetry || !wasShut) {
+                String why = found.isEmpty() ? "it is missing" : wasShut ? unusable.toString() : unusable.getMessage();
+                LOG.warn("Cannot use the changed {}, so the last good version stays in force: {}", file, why);
+            }
         }
     }
 

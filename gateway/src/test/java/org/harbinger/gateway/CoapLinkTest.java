@@ -13,6 +13,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -20,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 import org.eclipse.californium.core.coap.CoAP;
 import org.eclipse.californium.core.coap.EmptyMessage;
 import org.eclipse.californium.core.coap.Message;
+import org.eclipse.californium.core.coap.Option;
 import org.eclipse.californium.core.coap.Response;
 import org.eclipse.californium.core.coap.Token;
 import org.eclipse.californium.core.network.serialization.UdpDataParser;
@@ -150,6 +152,23 @@ class CoapLinkTest implements Clock {
                 .extracting(Message::getToken)
                 .doesNotHaveDuplicates()
                 .allMatch(token -> token.length() == 8);
+    }
+
+    /** A proxy's key is every option that is not marked as NoCacheKey (RFC 7252, 5.6). */
+    @Test
+    void aProxysCacheCannotAnswerForADeclaredDevice() throws IOException {
+        Map<List<Option>, String> cache = new HashMap<>();
+        for (int bikes = 0; bikes < 3; bikes++) {
+            CompletableFuture<Reply> reply = read();
+            Message request = receive();
+            List<Option> key = request.getOptions().asSortedList().stream()
+                    .filter(option -> !option.isNoCacheKey())
+                    .toList();
+            cache.putIfAbsent(key, Integer.toString(bikes));
+            send(response(CoAP.Type.NON, bikes, request.getToken(), cache.get(key)));
+
+            assertThat(reply.join()).isEqualTo(Reply.fresh(bikes));
+        }
     }
 
     private CompletableFuture<Reply> read() {

@@ -11,6 +11,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -87,6 +88,43 @@ class FieldGatewayTest {
                     .as("a row that would have a budget of its own")
                     .isFalse();
         }
+    }
+
+    @Test
+    void aReplyTeachesNoSensorThatWouldAskWithAnotherHeaderOrLogin() throws IOException {
+        Device asked = row("/", "/bikes", "X-Key: sesame", "d7");
+        URI withLogin = URI.create(asked.url().toString().replace("//", "//other:one@"));
+        Map<String, Device> list = Map.of(
+                "bikes",
+                asked,
+                "channel",
+                row("/", "/docks", "X-Key: sesame\nX-Channel: 2", "d7"),
+                "login",
+                new Device(withLogin, asked.format(), asked.headers(), "d7"));
+        try (DeviceRadio radio = radio(list, 0)) {
+            assertThat(read(radio, "bikes").value()).isEqualTo(7);
+
+            assertThat(pushed).isEmpty();
+            assertThat(list.keySet()).allMatch(radio::reaches);
+        }
+    }
+
+    @Test
+    void aListThatCouldNotBeOpenedIsTriedAgain(@TempDir Path folder) throws IOException {
+        Path file = Files.writeString(folder.resolve("list"), "1");
+        AtomicInteger denials = new AtomicInteger();
+        WatchedFile<String> list = new WatchedFile<>(file, () -> {
+            if (denials.getAndDecrement() > 0) {
+                throw new AccessDeniedException(file.toString());
+            }
+            return Files.readString(file);
+        });
+
+        denials.set(2);
+        Files.writeString(file, "22");
+        IntStream.range(0, 4).forEach(_ -> list.poll(_ -> {}));
+
+        assertThat(list.contents()).isEqualTo("22");
     }
 
     @Test

@@ -9,10 +9,11 @@ import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
-import org.harbinger.knownbugs.KnownBug;
 import org.harbinger.runtime.Clock;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Tag("fast")
 class MessageIdsTest implements Clock {
@@ -26,12 +27,14 @@ class MessageIdsTest implements Clock {
     private long bootMillis;
     private long setBackMillis;
 
-    @Test
-    void noIdComesRoundWithinItsLifetimeThroughFloodsLullsAndRestarts() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void noIdComesRoundWithinItsLifetimeThroughFloodsLullsAndRestarts(boolean isStepped) throws IOException {
         Random random = new Random(1);
         Map<Integer, Long> usedMillis = new HashMap<>();
         int reused = 0;
         for (int boot = 0; boot < 6; boot++) {
+            setBackMillis = isStepped ? 1_000 * random.nextLong(-200, 200) : 0;
             MessageIds ids = boot();
             for (int step = boot % 2 == 0 ? 3_000 : 30; step > 0; step--) {
                 nowMillis += random.nextInt(300) == 0 ? 60_000 : random.nextInt(100);
@@ -70,9 +73,6 @@ class MessageIdsTest implements Clock {
     }
 
     @Test
-    @KnownBug(
-            value = "a gateway stores nothing of the ids that it has used",
-            failsWith = "actual: [0-9]+ not to be equal to")
     void noIdRecursAfterARestartWithAClockThatWasSetBack() throws IOException {
         int before = boot().take(PROXY);
 
@@ -85,7 +85,10 @@ class MessageIdsTest implements Clock {
     private MessageIds boot() throws IOException {
         nowMillis += START_MILLIS;
         bootMillis = nowMillis;
-        return new MessageIds(this, "k");
+        MessageIds ids = new MessageIds(this, "k");
+        // Every probe comes in a request that has the server's time.
+        ids.noteServersTime(wallMillis() + setBackMillis);
+        return ids;
     }
 
     @Override

@@ -54,6 +54,18 @@ class SharedReplyTest {
         assertThat(shared("{'ok': true, 'air': 3, 'at': 1799990000}")).isEmpty();
     }
 
+    @Test
+    void whatCannotBeUnderstoodPutsTheOldValueInDoubt() throws IOException {
+        assertThat(shared("{'ok': true, 'air': null, 'at': 1799999990}"))
+                .containsExactly(PushedReading.unknown("air", NOW - 10_000));
+        for (String body : List.of(
+                "{'ok': true, 'air': nan}", "{'ok': true, 'air': 3, 'at': 'noon'}", "{'air': 3}", "{'ok': tr")) {
+            assertThat(shared(body)).as(body).containsExactly(PushedReading.unknown("air", NOW));
+        }
+        assertThat(shared("{'ok': true, 'bikes': 3, 'at': 1799999990}")).isEmpty();
+        assertThat(shared("{'ok': true, 'air': null, 'at': 1799990000}")).isEmpty();
+    }
+
     private List<PushedReading> shared(String body) throws IOException {
         List<PushedReading> pushed = new ArrayList<>();
         try (ServerSocket post = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());

@@ -62,6 +62,10 @@ public final class Relay implements Receiver {
     private final ServedCluster served;
     private final Set<Key> remembered = new HashSet<>();
     private final PriorityQueue<Job> byDeadline = new PriorityQueue<>(Comparator.comparingLong(Job::deadlineMillis));
+
+    /** Those of the remembered that are past their deadlines and unfinished. */
+    private final PriorityQueue<Job> overdue = new PriorityQueue<>(Comparator.comparingLong(Job::deadlineMillis));
+
     private final ArrayDeque<Job> queue = new ArrayDeque<>();
 
     private final WakeUps<Asker> wakeUps;
@@ -275,8 +279,11 @@ public final class Relay implements Receiver {
         return new Radio.Reply(why, 0, OptionalLong.empty());
     }
 
-    private static Outcome.Builder finish(Job job, Radio.Reply reply) {
+    private Outcome.Builder finish(Job job, Radio.Reply reply) {
         job.finished = true;
+        if (overdue.remove(job)) {
+            remembered.remove(job.key);
+        }
         Outcome.Builder outcome = Outcome.newBuilder()
                 .setSensor(job.key.sensor())
                 .setSeq(job.key.seq())
@@ -305,18 +312,21 @@ public final class Relay implements Receiver {
 
     /**
      * Forgets the probes that are finished and past their deadlines, and returns {@code settled_ms}. A probe that the
-     * radio still holds keeps that back, since the radio may yet be paused just before it transmits.
+     * radio still holds keeps that back, since the radio may yet be paused just before it transmits. It keeps
+     * no other probe in memory, so the relay goes on taking new ones.
      */
     private long settle(long nowMillis) {
         for (Job first = byDeadline.peek();
                 first != null && first.deadlineMillis <= nowMillis;
                 first = byDeadline.peek()) {
-            if (!first.finished) {
-                return first.deadlineMillis - 1;
+            byDeadline.remove();
+            if (first.finished) {
+                remembered.remove(first.key);
+            } else {
+                overdue.add(first);
             }
-            remembered.remove(byDeadline.remove().key);
         }
-        return nowMillis;
+        return overdue.isEmpty() ? nowMillis : overdue.element().deadlineMillis - 1;
     }
 
     /** It counts suspected suspends: running fast only makes probes expire, where stopping would send them late. */

@@ -83,7 +83,8 @@ class RelayTest {
         public void transmit(String sensor, long seq, Consumer<Reply> done) {
             sentSeqs.add(seq);
             sentMillis.add(nowMillis());
-            simulation.after(Duration.ofMillis(100), () -> done.accept(Reply.fresh(7)));
+            simulation.after(
+                    Duration.ofMillis(sensor.equals("stuck") ? 3_600_000 : 100), () -> done.accept(Reply.fresh(7)));
         }
 
         Probe probe(long seq, long deadlineMillis) {
@@ -371,6 +372,31 @@ class RelayTest {
 
         bench.runMillis(100);
         assertThat(bench.reports.getLast().getSettledMs()).isGreaterThan(20);
+    }
+
+    @Test
+    void goesOnReadingBehindAProbeThatTheRadioHoldsForLong() {
+        Bench bench = new Bench();
+        bench.ask(
+                "g1", List.of(bench.probe(0, 20).toBuilder().setSensor("stuck").build()));
+        for (int request = 0; request < 101; request++) {
+            long deadlineMillis = bench.nowMillis() + 500;
+            bench.ask(
+                    "g1",
+                    IntStream.range(1_000 * request, 1_000 * (request + 1))
+                            .mapToObj(seq -> bench.probe(seq, deadlineMillis).toBuilder()
+                                    .setSensor("nobody")
+                                    .build())
+                            .toList());
+            bench.runMillis(1_000);
+        }
+        bench.ask("g1", List.of(bench.probe(1, bench.nowMillis() + 500)));
+        bench.runMillis(200);
+
+        assertThat(bench.count(Result.RESULT_READING)).isEqualTo(1);
+        assertThat(bench.reports.getLast().getSettledMs()).isEqualTo(19);
+        bench.runMillis(3_600_000);
+        assertThat(bench.reports.getLast().getSettledMs()).isGreaterThan(3_600_000);
     }
 
     @Property(tries = 100, seed = "1")

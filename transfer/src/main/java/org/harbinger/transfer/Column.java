@@ -38,6 +38,10 @@ public enum Column {
     IN_SERVICE_VALUE(""),
     MEASURES_ON_REQUEST("");
 
+    /** What a gateway's list may say of how a device is asked, and how its replies are read. */
+    static final List<Column> DECLARING = List.of(
+            HTTP_HEADER, VALUE_PATH, VALUE_MAP, TIME_PATH, IN_SERVICE_PATH, IN_SERVICE_VALUE, MEASURES_ON_REQUEST);
+
     private final String key = name().toLowerCase(Locale.ROOT);
     private final String plain = key.replace("_", "");
 

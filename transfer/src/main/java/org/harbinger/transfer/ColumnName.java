@@ -47,6 +47,11 @@ record ColumnName(String text, List<String> words, String remark) {
         return plain().equals(asked.plain()) && (asked.remark.isEmpty() || asked.remark.equalsIgnoreCase(remark));
     }
 
+    /** Whether it is that column, or a part of it, at any depth, as in {@code config.value_map.1}. */
+    boolean mentions(Column column) {
+        return Arrays.stream(text.split("\\.")).anyMatch(part -> column.isOwn(of(part).plain()));
+    }
+
     /** The name inside its wrappers, as {@code lat} in {@code position.lat}. */
     ColumnName unwrapped() {
         int dot = text.indexOf('.');

@@ -10,21 +10,15 @@ import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.harbinger.api.Names;
 import org.harbinger.api.Refusal;
 
 /** Reads a gateway's devices as an import would, so that one file gives both the same ids. */
 public final class DeviceList {
     private static final List<String> SCHEMES = List.of("coap", "http", "https", "lwm2m");
-    private static final List<Column> DECLARING = List.of(
-            Column.DEVICE,
-            Column.HTTP_HEADER,
-            Column.VALUE_PATH,
-            Column.VALUE_MAP,
-            Column.TIME_PATH,
-            Column.IN_SERVICE_PATH,
-            Column.IN_SERVICE_VALUE,
-            Column.MEASURES_ON_REQUEST);
+    private static final List<Column> OPTIONAL =
+            Stream.concat(Stream.of(Column.DEVICE), Column.DECLARING.stream()).toList();
 
     /** What is declared about a device's replies. A text is empty if it was not given. */
     public record Declared(
@@ -86,9 +80,11 @@ public final class DeviceList {
     private static <T> Map<String, T> rowsById(Source source, List<Column> required, Function<Row, T> reader)
             throws IOException {
         Map<String, T> devices = new HashMap<>();
-        source.read(required, DECLARING, row -> {
+        Map<String, List<Column>> mentioned = new HashMap<>();
+        source.read(required, OPTIONAL, row -> {
             try {
                 row.requireSound();
+                requireNoDeclarationLost(row, mentioned);
                 String id = row.text(Column.ID);
                 Refusal.require(devices.put(id, reader.apply(row)) == null, "id", id + " is repeated");
             } catch (Refusal | IllegalArgumentException flaw) {
@@ -96,6 +92,21 @@ public final class DeviceList {
             }
         });
         return devices;
+    }
+
+    /** A device that is read without what was declared for it can verify a wrong value. {@code mentioned} is a cache, by name. */
+    private static void requireNoDeclarationLost(Row row, Map<String, List<Column>> mentioned) {
+        for (int i = 0; i < row.others().size(); i++) {
+            ColumnName name = row.layout().names().get(row.layout().others().get(i));
+            for (Column column : mentioned.computeIfAbsent(
+                    name.text(),
+                    _ -> Column.DECLARING.stream().filter(name::mentions).toList())) {
+                Refusal.require(
+                        row.others().get(i).isEmpty() || !row.text(column).isEmpty(),
+                        column.key(),
+                        "must be one text at the top of its row, and is not read from " + name.text());
+            }
+        }
     }
 
     private static Declared declared(Row row, Declared defaults) {

@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.harbinger.api.Attributes;
 import org.harbinger.api.Refusal;
@@ -21,8 +22,11 @@ import org.jspecify.annotations.Nullable;
 final class ExtraColumns {
     /** Where an export has them: a JSON object, as a property or in one cell. */
     private static final String EXPORTED = "attributes";
-    /** A gateway reads these from the same file. Any app can read attributes, and could then go round the budget. */
-    private static final List<Column> DEVICE_ACCESS = List.of(Column.URL, Column.HTTP_HEADER);
+
+    private static final Pattern URL_WITH_LOGIN = Pattern.compile("(?is)\\s*+[a-z][a-z0-9+.-]*+://[^/?#@]*+@.*");
+
+    /** It spares most cells the taking apart of their names. */
+    private static final Pattern MAY_NAME_ACCESS = Pattern.compile("(?i)url|header");
 
     private static final int MOST_NAMED = 40;
 
@@ -104,17 +108,29 @@ final class ExtraColumns {
         }
     }
 
-    private boolean isChosen(String key, boolean unpacked) {
-        return chosen == null ? unpacked || !givesAccess(key) : chosen.contains(key);
+    private boolean isChosen(String key, String text, boolean unpacked) {
+        return chosen == null ? !givesAccess(key, text, unpacked) : chosen.contains(key);
     }
 
-    private static boolean givesAccess(String key) {
-        String plain = ColumnName.of(key).unwrapped().plain();
-        return DEVICE_ACCESS.stream().anyMatch(column -> column.isOwn(plain));
+    /**
+     * A gateway reads its devices' addresses and logins from the same file. Any app can read attributes, and could then go round the
+     * budget. An export's own attribute may well be called url, so that is held back only if it has a login.
+     */
+    private static boolean givesAccess(String key, String text, boolean unpacked) {
+        if (!MAY_NAME_ACCESS.matcher(key).find()) {
+            return !unpacked && URL_WITH_LOGIN.matcher(text).matches();
+        }
+        ColumnName name = ColumnName.of(key);
+        boolean isUrl =
+                ColumnName.of(name.unwrapped().text().split("\\.", 2)[0]).mentions(Column.URL);
+        return name.mentions(Column.HTTP_HEADER)
+                || (unpacked
+                        ? isUrl && URL_WITH_LOGIN.matcher(text).matches()
+                        : isUrl || URL_WITH_LOGIN.matcher(text).matches());
     }
 
     private void add(String key, String text, boolean unpacked, Map<String, String> texts) {
-        if (!isChosen(key, unpacked)) {
+        if (!isChosen(key, text, unpacked)) {
             note(notChosen, key);
         } else if (texts.containsKey(key) || !Attributes.allows(key, text)) {
             leaveOut(key, text);

@@ -209,7 +209,8 @@ final class WantedColumns {
             // Taking one name for another misleads no search. Taking a row number for a sensor does.
             return column == Column.NAME && column.isOwn(name.plain()) ? 3 : 2;
         }
-        return needed.contains(column) && column.goesBy(name.unwrapped().plain()) ? 1 : 0;
+        boolean mayBeWrapped = needed.contains(column) || Column.DECLARING.contains(column);
+        return mayBeWrapped && column.goesBy(name.unwrapped().plain()) ? 1 : 0;
     }
 
     private static int fit(ColumnName asked, ColumnName name) {

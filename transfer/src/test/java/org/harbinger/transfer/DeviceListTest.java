@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Tag("fast")
 class DeviceListTest {
@@ -55,6 +56,54 @@ class DeviceListTest {
         desk.load("id,lat,lon,URL,HTTP header,owner\na,1,2,http://u:sesame@a,X-Key: sesame,city\n");
 
         assertThat(desk.registry.sensors.get("a").attributes()).containsOnlyKeys("owner");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "'http_header': {'Authorization': 'sesame'}",
+                "'config': {'httpHeader': ['X-Key: sesame']}",
+                "'attributes': {'http_header': 'X-Key: sesame'}",
+                "'attributes': {'url': 'lwm2m://sesame@a'}",
+                "'url': {'href': 'http://a/?key=sesame'}",
+                "'endpoint': 'http://u:sesame@a'"
+            })
+    void anImportShowsNoLoginThatJsonHasInAnotherShape(String members) throws IOException {
+        Desk desk = new Desk(file.resolveSibling(""));
+
+        desk.load(json("{'id': 'a', 'lat': 1, 'lon': 2, 'owner': {'url': 'http://city'}, " + members + "}"));
+
+        assertThat(desk.registry.sensors.get("a").attributes()).containsOnlyKeys("owner.url");
+    }
+
+    @Test
+    void whatIsDeclaredBesideAWrappedUrlCounts() throws IOException {
+        Source list = source(
+                json("{'id': 'a', 'sensor': {'url': 'coap://a', 'value_map': '1=0,0=1'}}"), StandardCharsets.UTF_8);
+
+        assertThat(DeviceList.read(list, Declared.NOTHING, (_, declared) -> declared.valueMap()))
+                .containsEntry("a", "1=0,0=1");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+        'value_map': {'1': 0, '0': 1}         | value_map.1
+        'config': {'timePath': '/at'}         | config.timePath
+        'http_header': {'X-Key': 'sesame'}    | http_header.X-Key
+        """)
+    void aDeclarationThatWouldNotBeReadRefusesTheList(String members, String column) throws IOException {
+        String text = json("{'id': 'a', 'url': 'coap://a', " + members + "}");
+        Source list = source(text, StandardCharsets.UTF_8);
+
+        assertThatThrownBy(() -> read(text, StandardCharsets.UTF_8))
+                .hasMessageContainingAll("line 1", column)
+                .hasMessageNotContaining("sesame");
+        assertThatThrownBy(() -> DeviceList.readSenders(list, Declared.NOTHING, (id, _) -> id))
+                .hasMessageContaining(column);
+    }
+
+    private static String json(String withApostrophes) {
+        return withApostrophes.replace('\'', '"') + "\n";
     }
 
     @Test

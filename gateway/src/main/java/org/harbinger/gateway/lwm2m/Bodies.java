@@ -2,7 +2,6 @@ package org.harbinger.gateway.lwm2m;
 
 import java.util.Comparator;
 import java.util.List;
-import java.util.OptionalDouble;
 import java.util.OptionalLong;
 import java.util.stream.DoubleStream;
 import org.eclipse.leshan.core.node.LwM2mPath;
@@ -10,6 +9,7 @@ import org.harbinger.gateway.Device;
 import org.harbinger.gateway.DeviceLink.Answer;
 import org.harbinger.gateway.DeviceLink.Answers;
 import org.harbinger.gateway.JsonValues;
+import org.harbinger.gateway.Senml;
 import org.harbinger.gateway.Unusable;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonPointer;
@@ -22,15 +22,14 @@ import tools.jackson.databind.node.ObjectNode;
  * device's reply then apply to it. Each sensor has the time of its own resources, and the oldest of those counts.
  */
 record Bodies(Question question, List<Sample> samples) implements Answers {
-    /** Ten years. Whatever is older is as useless, and must not overflow a sum. */
-    private static final double MOST_AGE_MILLIS = 3.2e11;
+    static final String NOT_ASKED = "the reply is to a request for other resources";
 
     @Override
     public Answer of(Device row) {
         try {
-            return write(row);
+            return question.covers(row) ? write(row) : Answer.flawed(NOT_ASKED);
         } catch (Unusable why) {
-            return Answer.flawed("the reply " + why.getMessage());
+            return Answer.garbled(why);
         }
     }
 
@@ -49,27 +48,26 @@ record Bodies(Question question, List<Sample> samples) implements Answers {
             }
         }
         double[] times = stated.build().toArray();
-        OptionalDouble date = DoubleStream.of(times).filter(time -> time > 0).min();
-        if (date.isPresent()) {
-            JsonPointer declared = row.format().timePath();
-            double dateMillis = 1_000 * date.getAsDouble();
-            if (declared == null || JsonValues.unixMillis(root.at(declared)).orElse(0) > dateMillis) {
-                put(root, declared == null ? JsonPointer.compile("/time") : declared, root.numberNode(dateMillis));
-            }
-        }
-        // An age stays one, since it counts from when the device sent it, however long the reply then took.
-        OptionalLong ageMillis = DoubleStream.of(times)
-                .filter(time -> time < 0)
-                .mapToLong(time -> (long) Math.min(Math.ceil(-1_000 * time), MOST_AGE_MILLIS))
-                .max();
+        DoubleStream.of(times)
+                .boxed()
+                .flatMapToLong(time -> Senml.unixMillis(time).stream())
+                .min()
+                .ifPresent(dateMillis -> {
+                    JsonPointer declared = row.format().timePath();
+                    if (declared == null
+                            || JsonValues.unixMillis(root.at(declared)).orElse(0) > dateMillis) {
+                        put(
+                                root,
+                                declared == null ? JsonPointer.compile("/time") : declared,
+                                root.numberNode(dateMillis));
+                    }
+                });
+        OptionalLong ageMillis = Senml.ageMillis(DoubleStream.of(times).min().orElse(0));
         return new Answer(JsonMapper.shared().writeValueAsBytes(root), ageMillis);
     }
 
     /** Null if the device was asked for it and left it out, which a resource for errors may mean to do. */
     private @Nullable Sample newestAt(LwM2mPath path) throws Unusable {
-        if (!question.covers(path)) {
-            throw new Unusable("is to a request for other resources");
-        }
         List<Sample> found = samples.stream()
                 .filter(sample -> sample.path().startWith(path) || path.startWith(sample.path()))
                 .sorted(Comparator.comparingDouble(Sample::seconds).reversed())

@@ -234,7 +234,7 @@ public final class Lwm2mLink implements RegisteredLink, AutoCloseable {
             return new Bodies(
                     samples.question(), samples.in(response.getOptions().getContentFormat(), response.getPayload()));
         } catch (Unusable why) {
-            return Answer.flawed("the reply " + why.getMessage());
+            return row -> samples.question().covers(row) ? Answer.garbled(why) : Answer.flawed(Bodies.NOT_ASKED);
         }
     }
 

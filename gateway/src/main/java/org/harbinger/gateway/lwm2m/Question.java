@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.eclipse.californium.core.coap.MediaTypeRegistry;
 import org.eclipse.californium.core.coap.Request;
 import org.eclipse.leshan.core.node.LwM2mPath;
+import org.harbinger.gateway.Device;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -53,6 +54,10 @@ record Question(List<LwM2mPath> paths, boolean isComposite, int format, String n
 
     boolean covers(LwM2mPath resource) {
         return paths.stream().anyMatch(resource::startWith);
+    }
+
+    boolean covers(Device row) {
+        return ListedDevice.resourcesOf(row.format()).stream().allMatch(this::covers);
     }
 
     Request request(String root) {
