@@ -132,7 +132,8 @@ public final class DeviceRadio implements Radio, AutoCloseable {
             Optional<? extends Answers> answers = linkTo(device).ask(device, patience);
             answers.ifPresent(given ->
                     listed.forEachSibling(sensor, (sibling, its) -> share(sibling, its, given.of(its), sentMillis)));
-            return replyIn(device, answers.map(given -> given.of(device)), sentMillis);
+            return answers.map(given -> replyIn(device, given.of(device), sentMillis))
+                    .orElse(Reply.NONE);
         });
     }
 
@@ -143,7 +144,7 @@ public final class DeviceRadio implements Radio, AutoCloseable {
 
     /** A boolean goes as one, since only the servers know whether its kind has two states. */
     private void share(String sibling, Device device, Answer answer, long sentMillis) {
-        Reply reply = replyIn(device, Optional.of(answer), sentMillis);
+        Reply reply = replyIn(device, answer, sentMillis);
         long cachedMillis = answer.cachedMillis().orElse(0);
         long ageMillis = reply.ageMillis().orElse(0);
         long tookNanos = 1_000_000 * Math.max(0, clock.wallMillis() - sentMillis);
@@ -165,12 +166,9 @@ public final class DeviceRadio implements Radio, AutoCloseable {
                 // precedes.
                 siblingValues.accept(PushedReading.outOfService(sibling, faultMillis - 1));
             }
-        } else if (reply.result() != Result.RESULT_OUT_OF_SERVICE
-                && reply.ageMillis().isEmpty()) {
-            Payloads.doubtMillis(answer, device.format(), sentMillis).ifPresent(millis -> {
-                LOG.info("{}: {}", sibling, reply.problem());
-                siblingValues.offer(PushedReading.unknown(sibling, millis), tookNanos);
-            });
+        } else if (reply.result() == Result.RESULT_STALE_READING && Double.isNaN(reply.value())) {
+            LOG.info("{}: {}", sibling, reply.problem());
+            siblingValues.offer(PushedReading.unknown(sibling, sentMillis - ageMillis), tookNanos);
         }
     }
 
@@ -188,12 +186,19 @@ public final class DeviceRadio implements Radio, AutoCloseable {
         return SEND_DELAY_MILLIS;
     }
 
-    private Reply replyIn(Device device, Optional<Answer> answer, long sentMillis) {
-        return answer.map(given -> given.flaw().isEmpty()
-                        ? Payloads.read(
-                                given.body(), device.format(), given.cachedMillis(), sentMillis, clock.wallMillis())
-                        : Reply.unusable(given.flaw()))
-                .orElse(Reply.NONE);
+    /** What the sensor said that cannot be understood is a stored NaN. No kind accepts that, so servers put its last value in doubt. */
+    private Reply replyIn(Device device, Answer answer, long sentMillis) {
+        Reply reply = answer.flaw().isEmpty()
+                ? Payloads.read(answer.body(), device.format(), answer.cachedMillis(), sentMillis, clock.wallMillis())
+                : Reply.unusable(answer.flaw());
+        OptionalLong doubtMillis = reply.result() == Result.RESULT_NO_REPLY
+                        || (reply.result() == Result.RESULT_STALE_READING
+                                && reply.ageMillis().isEmpty())
+                ? Payloads.doubtMillis(answer, device.format(), sentMillis)
+                : OptionalLong.empty();
+        return doubtMillis.isEmpty()
+                ? reply
+                : Reply.aged(Double.NaN, sentMillis - doubtMillis.getAsLong()).withProblem(reply.problem());
     }
 
     /** For the cluster's status. It would fill the log, which names the undeclared devices with each list. */

@@ -82,6 +82,10 @@ public final class Lwm2mLink implements RegisteredLink, AutoCloseable {
         return server.address();
     }
 
+    int connections() {
+        return server.connections();
+    }
+
     /** Takes up a changed list, or throws as the constructor does and changes nothing. A device that keeps its key stays registered. */
     public void replaceDevices(Map<String, Device> rows) {
         takeUp(ListedDevice.allIn(rows));

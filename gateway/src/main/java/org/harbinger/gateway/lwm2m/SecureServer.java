@@ -49,6 +49,7 @@ final class SecureServer implements AutoCloseable {
     /** Besides those of the listed devices. A device whose handshake or datagram finds no room sends it again. */
     private static final int MOST_HANDSHAKES = 4_000;
 
+    private static final int MOST_CONNECTIONS = ListedDevice.MOST_DEVICES + MOST_HANDSHAKES;
     private static final int MOST_WAITING_DATAGRAMS = 2_000;
     private static final int THREADS = 2;
     private static final String PEER = "peer";
@@ -76,16 +77,16 @@ final class SecureServer implements AutoCloseable {
 
     SecureServer(InetSocketAddress address, Strangers strangers) {
         this.strangers = strangers;
-        int capacity = ListedDevice.MOST_DEVICES + MOST_HANDSHAKES;
         // No handshake may push out the connection of a device, however long that has been quiet.
-        connections = new InMemoryReadWriteLockConnectionStore(capacity, TimeUnit.DAYS.toSeconds(3_653), null, false);
+        connections =
+                new InMemoryReadWriteLockConnectionStore(MOST_CONNECTIONS, TimeUnit.DAYS.toSeconds(3_653), null, false);
         Configuration configuration = new Configuration(SystemConfig.DEFINITIONS, DtlsConfig.DEFINITIONS)
                 .set(DtlsConfig.DTLS_ROLE, DtlsConfig.DtlsRole.SERVER_ONLY)
                 .set(DtlsConfig.DTLS_CONNECTION_ID_LENGTH, CONNECTION_ID_BYTES)
                 .set(DtlsConfig.DTLS_RECOMMENDED_CIPHER_SUITES_ONLY, false)
                 .set(DtlsConfig.DTLS_CIPHER_SUITES, SUITES)
-                .set(DtlsConfig.DTLS_MAX_CONNECTIONS, capacity)
-                .set(DtlsConfig.DTLS_VERIFY_PEERS_ON_RESUMPTION_THRESHOLD, 100 * MOST_HANDSHAKES / capacity / 2)
+                .set(DtlsConfig.DTLS_MAX_CONNECTIONS, MOST_CONNECTIONS)
+                .set(DtlsConfig.DTLS_VERIFY_PEERS_ON_RESUMPTION_THRESHOLD, 100 * MOST_HANDSHAKES / MOST_CONNECTIONS / 2)
                 .set(DtlsConfig.DTLS_MAX_PENDING_INBOUND_JOBS, MOST_WAITING_DATAGRAMS)
                 .set(DtlsConfig.DTLS_RECEIVER_THREAD_COUNT, 1)
                 .set(DtlsConfig.DTLS_CONNECTOR_THREAD_COUNT, THREADS);
@@ -126,6 +127,10 @@ final class SecureServer implements AutoCloseable {
 
     InetSocketAddress address() {
         return connector.getAddress();
+    }
+
+    int connections() {
+        return MOST_CONNECTIONS - connections.remainingCapacity();
     }
 
     /** Its identity must not be that of another that is admitted. */

@@ -139,7 +139,7 @@ class Lwm2mLinkTest {
         registered(Trait.ONLY_TLV);
 
         assertThat(read("a").join()).satisfies(reply -> {
-            assertThat(reply.result()).isEqualTo(Result.RESULT_NO_REPLY);
+            assertThat(reply.withProblem("")).isEqualTo(Reply.aged(Double.NaN, 0));
             assertThat(reply.problem()).contains("--lwm2m-models");
         });
     }
