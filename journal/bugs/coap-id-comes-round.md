@@ -35,3 +35,9 @@ within 247 s, then has one chance in 32,768 of getting its own earlier id.
 **Cost.** One address and port takes 100 plain reads and 100 arms a second, with 2,000 of each saved up. A gateway starts 110 ms later.
 
 **Since 0.5.0** no sensor is armed, so this can only concern an arm that an earlier release left. See [retiring arms](../retiring-arms.md). The tests and scripts that armed a sensor are in d74469ca.
+
+**The stepped clock, since fixed.** Every probe comes with a server's time. If that is over 500 ms from the gateway's own before the first id is taken, `MessageIds` counts ticks by the server's, from that moment on.
+A request that was held up does no harm, since it was still sent after this boot began. `noIdRecursAfterARestartWithAClockThatWasSetBack` now passes, and the flood through six boots also runs with a step of up to 200 s at each.
+
+A new source port at each start would have needed no clock. It was not built, because the port is documented and firewalls name it, so an upgrade could have ended all CoAP reads to save one.
+If the servers' own clocks step during the restart, a device still has one chance in 32,768 of a repeated id. That costs one read, as a lost datagram does, since the old answer has another token.

@@ -57,12 +57,10 @@ final class HiddenCaches {
         if (!mark.isEmpty() || !device.format().measuresOnRequest()) {
             return Optional.empty();
         }
-        boolean mayBeCached = status == 200 && mayHideCache(response.headers());
-        boolean hadRefused = refusing.contains(device.url().toString());
-        if (!mayBeCached) {
+        if (status != 200 || !mayHideCache(response.headers())) {
             return Optional.empty();
         }
-        refusing.remove(device.url().toString());
+        boolean hadRefused = refusing.remove(device.url().toString());
         remember(proxies, originOf(device.url()));
         return Optional.of(hadRefused ? REFUSED : UNMARKED);
     }

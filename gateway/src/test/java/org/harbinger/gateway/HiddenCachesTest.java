@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import org.harbinger.knownbugs.KnownBug;
 import org.harbinger.protocol.Radio.Reply;
 import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.NettyTransport;
@@ -101,6 +102,14 @@ class HiddenCachesTest implements Clock {
         read("strict");
 
         assertThat(List.of(read("strict"), read("strict"))).containsOnly(Reply.fresh(0));
+    }
+
+    @Test
+    @KnownBug(value = "its reply has the same bytes as a device's own", failsWith = "value=12.0")
+    void aCacheThatPassesOnTheDevicesOwnHeadersVerifiesNothing() {
+        headers.put("Server", "ESPHome");
+
+        assertThat(read("a")).isNotEqualTo(Reply.fresh(12));
     }
 
     private Device at(String target, ReplyFormat format) {

@@ -36,10 +36,21 @@ public final class ClusterDates implements Uploader.Destination {
                     ? 0
                     : aheadMillis(askedMillis - second.getAsLong() - 1000, ownMillis.getAsLong() - second.getAsLong());
             return cluster.push(readings.stream()
-                    .map(reading -> new PushedReading(
-                            reading.id(), reading.value(), reading.takenAtMillis() - shiftMillis, reading.isBoolean()))
+                    .map(reading -> earlierBy(shiftMillis, reading))
                     .toList());
         });
+    }
+
+    private static PushedReading earlierBy(long millis, PushedReading reading) {
+        return new PushedReading(
+                reading.id(),
+                reading.value(),
+                reading.takenAtMillis() - millis,
+                reading.isBoolean(),
+                reading.asOfMillis() == 0 ? 0 : reading.asOfMillis() - millis,
+                reading.reopens(),
+                reading.isUnknown(),
+                reading.takenUntilMillis() == 0 ? 0 : reading.takenUntilMillis() - millis);
     }
 
     /** The estimate stays while it may be right, so that readings keep their order and a repeat keeps its date. */

@@ -1,0 +1,13 @@
+# A cache that gave no sign verified an old value
+
+**Found by.** An independent check of the gateway. It had been stated as a limit.
+
+**How it showed.** Behind stock nginx, a dock that had emptied was a verified match with 12 bikes.
+
+**Cause.** nginx ignores `no-cache`, and its reply shows no age.
+
+**Fix.** A declared device behind a proxy is asked with a query, or a CoAP option, that no cache has seen. [The decision](../hidden-caches.md) has the options and what is left: a cache that hides its name, or ignores the query.
+
+**Test.** `HiddenCachesTest`, whose last case is expected to fail.
+
+**Cost.** One read for each such host and port after each start of the gateway.
