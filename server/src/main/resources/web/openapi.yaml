@@ -800,6 +800,44 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/RestoreBasis"}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/restores/removed-caps:
+    get:
+      operationId: listRemovedCaps
+      tags: [Cluster]
+      summary: One page of the read caps that removed sensors have left, for a backup
+      parameters:
+        - {name: cursor, in: query, schema: {type: string}, description: "The last reply's `next_cursor`"}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/RemovedCaps"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/restores/current/removed-caps:
+    post:
+      operationId: restoreRemovedCaps
+      tags: [Cluster]
+      summary: Give ids the read caps that they had left in a backup's cluster
+      description: One on each line. An id that is not registered gets its cap when it is. It needs `POST /v1/restores` first.
+      parameters: [{$ref: "#/components/parameters/ticket"}]
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {type: array, items: {$ref: "#/components/schemas/RemovedCap"}}}
+          application/jsonl: {schema: {$ref: "#/components/schemas/RemovedCap"}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Saved"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/restores/current/origin:
+    post:
+      operationId: noteBackup
+      tags: [Cluster]
+      summary: Say which backup of another cluster is about to be loaded
+      description: Call it before `POST /v1/restores`. The basis then lists it, so that a take-over with a later backup can be refused.
+      parameters: [{$ref: "#/components/parameters/ticket"}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/LoadedBackup"}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Saved"}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/restores/current/end:
     post:
       operationId: endRestore
@@ -1668,6 +1706,29 @@ components:
         kinds_with_max_age: {type: array, items: {type: string}, description: "Those whose max_age_s is not the default"}
         credentials: {type: string, description: "The id of the credentials that its servers run on"}
         generation: {type: string, description: "As in the header Harbinger-Generation"}
+        last_ticket: {type: integer, format: int64, description: "No write of this epoch has had a higher ticket"}
+        loaded_backups: {type: [array, "null"], items: {$ref: "#/components/schemas/LoadedBackup"}, description: "The first 16 backups of other clusters that it has restored; null until the upgrade to 0.6.0 is finalized"}
+        took_over: {type: [boolean, "null"], description: "Whether it has taken the place of another cluster; null likewise"}
+    LoadedBackup:
+      type: object
+      required: [name, epoch, last_ticket]
+      properties:
+        name: {type: string, description: "As in the parameter `backup`; empty for whatever was restored before the list was kept"}
+        cluster: {type: string, description: "The id of its cluster"}
+        epoch: {type: integer, format: int64, description: "That cluster's, as the backup began"}
+        last_ticket: {type: integer, format: int64, description: "Likewise, or 0 if the backup does not say"}
+    RemovedCaps:
+      type: object
+      required: [caps]
+      properties:
+        caps: {type: object, additionalProperties: {type: integer}, description: "By id"}
+        next_cursor: {type: string, description: "Absent after the last page"}
+    RemovedCap:
+      type: object
+      required: [id, read_cap]
+      properties:
+        id: {type: string}
+        read_cap: {type: integer, minimum: 1, maximum: 25}
     BackupStart:
       type: object
       required: [backup_mark]

@@ -57,6 +57,7 @@ final class BackupCommand implements Runnable {
                 .asString();
         BackupFile.Catalog catalog = catalogOf(operator);
         RestoreBasis basis = whole.basis();
+        Long lastTicket = Wholeness.basisOf(operator).lastTicket();
         SecretHashes secrets = SecretHashes.of(operator);
         BackupFile.Origin origin = new BackupFile.Origin(
                 basis.cluster(),
@@ -66,7 +67,9 @@ final class BackupCommand implements Runnable {
                 basis.generation(),
                 secrets.tokenHash(),
                 secrets.endedHashes(),
-                null);
+                null,
+                lastTicket == null ? null : new BackupFile.Moment(basis.epoch(), lastTicket),
+                basis.loadedBackups() == null ? null : RemovedCaps.of(operator));
         Pages<BackupFile.Lines> pages = new Pages<>(Pages.Fetch.from(operator, "&models=true"), sensors -> {
             requireCovered(operator, catalog, sensors);
             return BackupFile.Lines.of(sensors);

@@ -60,6 +60,8 @@ final class BackupFile {
      * @param backupMark by which its cluster can tell that it has gained no sensor since; null in a backup of 0.2.0
      * @param tokenHash that of the operator's token. Like the credentials, the generation and the ended hashes, it is null before 0.5.0.
      * @param endedHashes those of every key and token that had been revoked or replaced
+     * @param moment null before 0.6.0
+     * @param removedCaps the read caps that removed sensors had left, by id; null before cluster version 11
      */
     record Origin(
             String cluster,
@@ -71,13 +73,38 @@ final class BackupFile {
             @Nullable List<String> endedHashes,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-            Rescue rescue) {
-        static final Origin UNKNOWN = new Origin("", null, null, null, null, null, null, null);
+            Rescue rescue,
+
+            @Nullable Moment moment,
+            @Nullable Map<String, Integer> removedCaps) {
+        static final Origin UNKNOWN = new Origin("", null, null, null, null, null, null, null, null, null);
 
         /** The copies have credentials of their own, and a mark of theirs would say nothing of the real cluster. */
-        Origin ofRescue(@Nullable String foldersCredentials, Rescue facts) {
+        Origin ofRescue(@Nullable String foldersCredentials, Rescue facts, Moment stopped) {
             return new Origin(
-                    cluster, kindsWithMaxAge, "0", foldersCredentials, generation, tokenHash, endedHashes, facts);
+                    cluster,
+                    kindsWithMaxAge,
+                    "0",
+                    foldersCredentials,
+                    generation,
+                    tokenHash,
+                    endedHashes,
+                    facts,
+                    stopped,
+                    removedCaps);
+        }
+
+        /** The backup with this origin and that name, as a cluster lists those that it has loaded. */
+        RestoreBasis.Loaded named(String name) {
+            return new RestoreBasis.Loaded(
+                    name,
+                    cluster == null ? "" : cluster,
+                    moment == null ? 0 : moment.epoch,
+                    moment == null ? 0 : moment.lastTicket);
+        }
+
+        Map<String, Integer> removedCapsOrNone() {
+            return removedCaps == null ? Map.of() : removedCaps;
         }
 
         boolean lacksSensors() {
@@ -102,6 +129,9 @@ final class BackupFile {
             return backupMark == null ? "0" : backupMark;
         }
     }
+
+    /** How far a cluster had come, as in {@link RestoreBasis}. */
+    record Moment(long epoch, long lastTicket) {}
 
     /** As in {@link org.harbinger.index.rescue.Rescued}. Only a file that {@code rescue} wrote has it. */
     record Rescue(boolean lacksSensors, long seqFloor) {}
@@ -250,7 +280,7 @@ final class BackupFile {
         }
         if (Stream.concat(
                         PARTS.stream().map(head::path),
-                        Stream.of(head.path(ORIGIN).path("ended_hashes")))
+                        Stream.of("ended_hashes", "removed_caps").map(head.path(ORIGIN)::path))
                 .flatMap(JsonNode::valueStream)
                 .anyMatch(JsonNode::isNull)) {
             throw new IOException(file + " is damaged: a list in its first line holds a null");

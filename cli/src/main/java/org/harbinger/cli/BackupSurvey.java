@@ -65,6 +65,7 @@ final class BackupSurvey {
             check(head.catalog());
             BackupFile.Rescue rescue = head.origin().rescue();
             noteSeq(rescue == null ? 0 : rescue.seqFloor());
+            head.origin().removedCapsOrNone().forEach(RestoreRoutes::removedCap);
             var _ = RestoreRoutes.markOf(head.origin().markOrNone());
             var _ = RestoreRoutes.generationOf("generation", head.origin().generationOrFirst());
             head.catalog().kinds().forEach(kind -> kinds.remove(kind.name()));

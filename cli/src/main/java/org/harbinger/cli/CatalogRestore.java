@@ -224,10 +224,7 @@ final class CatalogRestore {
         if (isOwn()) {
             return List.of();
         }
-        List<String> silent = saved.gateways().stream()
-                .gather(Gatherers.windowFixed(MOST_CALLED_AT_ONCE))
-                .flatMap(some -> restore(some, true).stream())
-                .toList();
+        List<String> silent = runIfTheyAnswer(saved.gateways());
         List<String> paused = lacking(pausedThoughRan(List.of()), silent, id -> id);
         List<String> lines = new ArrayList<>();
         if (!paused.isEmpty()) {
@@ -240,6 +237,20 @@ final class CatalogRestore {
                             + " removed meanwhile, or resume one with: harbinger gateways resume ID");
         }
         return lines;
+    }
+
+    /** Pauses the backup's gateways that run here and do not answer, and gives their ids. They may still serve the old cluster. */
+    List<String> pauseSilent() {
+        List<Gateway> paused =
+                operator.gateways().join().stream().filter(Gateway::paused).toList();
+        return isOwn() ? List.of() : runIfTheyAnswer(lacking(saved.gateways(), paused, Gateway::id));
+    }
+
+    private List<String> runIfTheyAnswer(List<Gateway> gateways) {
+        return gateways.stream()
+                .gather(Gatherers.windowFixed(MOST_CALLED_AT_ONCE))
+                .flatMap(some -> restore(some, true).stream())
+                .toList();
     }
 
     private List<String> pausedThoughRan(List<Gateway> hereBefore) {

@@ -63,6 +63,7 @@ record KeyRestore(Operator operator, List<BackupFile.Key> saved) {
     static List<String> wayToNew(List<BackupFile.Key> pushers) {
         Stream<String> commands = pushers.stream()
                 .map(key -> "  harbinger keys put " + key.name() + " --push " + key.push()
+                        + (Boolean.TRUE.equals(key.feed()) ? " --feed" : "")
                         + (key.queriesPerSecond() > 0 ? " --queries-per-s " + key.queriesPerSecond() : ""));
         String why =
                 "Keys that can push are never restored, since the old cluster would take their pushes too. Give each source a new one:";

@@ -87,10 +87,12 @@ final class RescueCommand implements Callable<Integer> {
             Rescued rescued = Rescue.run(servers, aim, copies::start).join();
             rescued.report().forEach(System.out::println);
             BackupFile.Rescue note = new BackupFile.Rescue(rescued.lacksSensors(), rescued.seqFloor());
+            BackupFile.Moment moment = new BackupFile.Moment(
+                    rescued.found().epoch(), rescued.found().tickets().getTo());
             long sensors = copies.asOperator(
                     rescued,
                     operator -> BackupCommand.save(
-                            operator, file, origin -> origin.ofRescue(stopped.credentialsId(), note)));
+                            operator, file, origin -> origin.ofRescue(stopped.credentialsId(), note, moment)));
             System.out.println("Saved " + sensors + " sensors in " + file + ".");
             System.out.println(
                     asPlainBackup

@@ -17,6 +17,8 @@ import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Refusal;
 import org.harbinger.client.Operator;
+import org.harbinger.index.metadata.LoadedBackups;
+import org.harbinger.server.routes.RestoreRoutes;
 import org.harbinger.transfer.Pipeline;
 import org.harbinger.transfer.RemoteRegistry;
 import org.harbinger.wire.BulkReport;
@@ -89,13 +91,16 @@ final class RestoreCommand implements Runnable {
 
     /** Gives the number of sensors added. The file is read through once first, so a damaged one changes nothing. */
     static long restore(Operator operator, Path file, boolean oldClusterStopped) {
-        String ofFile = queryFor(file);
+        String name = nameOf(file);
+        String ofFile = queryFor(name);
         boolean begun = false;
         // Another restore's batches may leave a server no room for any step of this one.
         try (Pipeline steps = new Pipeline()) {
             RestoredAccess access = new RestoredAccess(operator, headOf(file));
             steps.run(() -> {
-                access.requireAllowed(Wholeness.basisOf(operator));
+                RestoreBasis basis = Wholeness.basisOf(operator);
+                access.requireAllowed(basis);
+                checkSensorsHere(basis, access.head().origin(), name, oldClusterStopped);
                 return access;
             });
             boolean resumed = steps.run(() -> mark(operator, "PUT", ofFile));
@@ -110,7 +115,7 @@ final class RestoreCommand implements Runnable {
                 }
                 throw unusable;
             }
-            return load(operator, file, ofFile, survey, oldClusterStopped, steps);
+            return load(operator, file, name, survey, oldClusterStopped, steps);
         } catch (CompletionException | UncheckedIOException | Refusal stopped) {
             if (begun || (stopped.getCause() instanceof Refusal why && why.code() == Refusal.Code.UNAVAILABLE)) {
                 System.err.println("The restore may be unfinished, and then no answer is complete. Run the same command"
@@ -120,13 +125,29 @@ final class RestoreCommand implements Runnable {
         }
     }
 
+    /** Refuses a take-over by a cluster whose sensors may be older than the backup's, and warns a spare that has those. */
+    private static void checkSensorsHere(RestoreBasis basis, BackupFile.Origin origin, String name, boolean takesOver) {
+        List<RestoreBasis.Loaded> loaded = basis.loadedBackups();
+        if (loaded == null
+                || basis.cluster().equals(origin.cluster())
+                || !LoadedBackups.keepOut(
+                        RestoreRoutes.stored(origin.named(name)),
+                        loaded.stream().map(RestoreRoutes::stored).toList(),
+                        Boolean.TRUE.equals(basis.tookOver()))) {
+            return;
+        }
+        String why =
+                "This cluster holds the sensors of another backup, which may be older. A restore replaces no sensor,"
+                        + " so they would keep their old budgets, pauses and places.";
+        String wayOn = "create a new cluster on empty data folders, and restore this file there first.";
+        if (takesOver) {
+            throw new IllegalArgumentException(why + " Nothing was restored. To take over, " + wayOn);
+        }
+        System.out.println(why + " To test all of this backup, or to take over with it, " + wayOn);
+    }
+
     private static long load(
-            Operator operator,
-            Path file,
-            String ofFile,
-            BackupSurvey survey,
-            boolean oldClusterStopped,
-            Pipeline steps) {
+            Operator operator, Path file, String name, BackupSurvey survey, boolean oldClusterStopped, Pipeline steps) {
         RestoreBasis basis = steps.run(() -> Wholeness.basisOf(operator));
         CatalogRestore catalog = steps.run(() -> new CatalogRestore(operator, survey.head, basis));
         // A cluster without an id may be restoring its own backup.
@@ -147,9 +168,18 @@ final class RestoreCommand implements Runnable {
         if (replacesAnother && version >= ClusterVersion.RELEASE_0_5.number()) {
             highest.put("follows", survey.head.origin().generationOrFirst());
         }
+        BackupFile.Origin origin = survey.head.origin();
+        boolean keepsRecord = !catalog.isOwn() && version >= ClusterVersion.RELEASE_0_6.number();
+        if (keepsRecord) {
+            steps.run(() -> operator.call("POST", CURRENT + "/origin", origin.named(name))
+                    .join());
+        }
         steps.run(() -> operator.call("POST", "/v1/restores", highest).join());
         if (oldClusterStopped) {
-            steps.run(catalog::takeOver).forEach(System.out::println);
+            steps.run(catalog::pauseSilent);
+        }
+        if (keepsRecord || (version >= ClusterVersion.RELEASE_0_6.number() && basis.epoch() != 0)) {
+            RemovedCaps.restore(operator, origin.removedCapsOrNone(), steps);
         }
         survey.arrivals.announce(new RemoteRegistry(operator));
         Set<String> inAnotherUnit = steps.run(() -> kindsInAnotherUnit(operator, survey.head));
@@ -157,6 +187,10 @@ final class RestoreCommand implements Runnable {
             BackupFile.Lines bounded = survey.bounded(batch);
             return (caps ? survey.arms.capped(bounded) : bounded).withoutValuesOf(inAnotherUnit);
         });
+        // Only now has each sensor that was imported here got its pause and its limits back.
+        if (oldClusterStopped) {
+            steps.run(catalog::takeOver).forEach(System.out::println);
+        }
         if (!catalog.isOwn()) {
             leapVersions(operator, steps);
         }
@@ -167,8 +201,8 @@ final class RestoreCommand implements Runnable {
         if (leavesGaps) {
             end.put("lacks_sensors", true);
         }
-        JsonNode missing = steps.run(() ->
-                        operator.call("POST", CURRENT + "/end" + ofFile, end).join())
+        JsonNode missing = steps.run(() -> operator.call("POST", CURRENT + "/end" + queryFor(name), end)
+                        .join())
                 .path("missing");
         System.out.println("Restored " + added + " sensors that the cluster lacked.");
         if (added < survey.sensors()) {
@@ -215,9 +249,13 @@ final class RestoreCommand implements Runnable {
     }
 
     /** Names the backup, so that the restore of another cannot end this one's. */
-    private static String queryFor(Path file) {
+    private static String queryFor(String name) {
+        return "?backup=" + name;
+    }
+
+    private static String nameOf(Path file) {
         try {
-            return "?backup=" + BackupFile.nameOf(file);
+            return BackupFile.nameOf(file);
         } catch (IOException e) {
             throw new IllegalArgumentException(e.getMessage(), e);
         }

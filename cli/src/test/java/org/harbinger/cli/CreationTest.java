@@ -14,6 +14,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.harbinger.api.Gateway;
+import org.harbinger.client.HarbingerClient;
 import org.harbinger.ports.Ports;
 import org.harbinger.server.ClusterFolder;
 import org.harbinger.server.access.Secrets;
@@ -64,6 +66,33 @@ class CreationTest {
             assertThat(filesIn(credentials)).isEqualTo(issued);
             Files.delete(ClusterFolder.tokenFile(credentials));
             assertThat(create(1, url, token)).contains("cannot read operator.token");
+        }
+    }
+
+    @Test
+    void shouldCreateNoSecondClusterWithCredentialsWhoseFirstHadAGateway() throws Exception {
+        address = Ports.freeAddress();
+        Path credentials = folder.resolve("credentials");
+        ClusterFolder.create(credentials);
+        String token = ClusterFolder.token(credentials);
+        try (Launched server = start("first-disk")) {
+            String url = server.awaitLine(ADVICE);
+            create(0, url, token);
+            try (HarbingerClient client = HarbingerClient.to(url).build()) {
+                client.operator(token)
+                        .putGateways(List.of(new Gateway("g", Ports.freeAddress(), 5, false)))
+                        .join();
+            }
+            while (new CreationNote(credentials).refusal().isEmpty()) {
+                Thread.sleep(50);
+            }
+        }
+
+        try (Launched server = start("new-disk")) {
+            String url = server.awaitLine(ADVICE);
+
+            assertThat(create(1, url, token)).contains("harbinger init", "created-");
+            assertThat(readiness(url)).isEqualTo(503);
         }
     }
 

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
 
 /** What a cluster that replaces another may share with it. ReturningClusterTest has the old cluster's return in a simulation. */
 @Timeout(120)
@@ -109,6 +110,26 @@ class ReplacementTest {
                         .hasMessageContaining("never taken again");
             }
         }
+    }
+
+    @Test
+    void takingTheFeedFromAKeyKeepsItsQuota() {
+        old.operator
+                .call("PUT", "/v1/keys/archive", Map.of("feed", true, "queries_per_s", 7))
+                .join();
+
+        JsonNode key = old.operator
+                .call("PUT", "/v1/keys/archive", Map.of("feed", false))
+                .join();
+
+        assertThat(key.path("feed").asBoolean(false)).isFalse();
+        assertThat(key.path("queries_per_s").asInt()).isEqualTo(7);
+    }
+
+    @Test
+    void theCommandForANewPushKeyKeepsItsOtherRights() {
+        assertThat(KeyRestore.wayToNew(List.of(new BackupFile.Key("bridge", 0, "hash", "lora", true))))
+                .endsWith("  harbinger keys put bridge --push lora --feed");
     }
 
     @Test

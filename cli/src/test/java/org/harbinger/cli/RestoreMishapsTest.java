@@ -119,19 +119,22 @@ class RestoreMishapsTest {
     }
 
     @Test
-    void aTakeOverResumesAGatewayThatAnEarlierBackupHadAsPaused() throws IOException {
-        Path earlier = folder.resolve("earlier.jsonl.gz");
+    void anOlderBackupResumesNoGatewayThatWasPausedSinceAndTheOperatorCan() throws IOException {
+        Path later = folder.resolve("later.jsonl.gz");
         old.operator.call("PATCH", "/v1/gateways/g", Map.of("paused", true)).join();
-        BackupCommand.save(old.operator, earlier);
+        BackupCommand.save(old.operator, later);
         try (OneServer heir = new OneServer(folder.resolve("heir"))) {
-            RestoreCommand.restore(heir.operator, earlier, true);
+            RestoreCommand.restore(heir.operator, later, true);
             heir.startGateways("g");
-            assertThat(heir.operator.gateways().join())
-                    .extracting(Gateway::paused)
-                    .containsExactly(true);
 
             RestoreCommand.restore(heir.operator, file, true);
 
+            assertThat(heir.operator.gateways().join())
+                    .extracting(Gateway::paused)
+                    .containsExactly(true);
+            heir.operator
+                    .call("PATCH", "/v1/gateways/g", Map.of("paused", false))
+                    .join();
             assertThat(heir.operator.gateways().join())
                     .extracting(Gateway::paused)
                     .containsExactly(false);

@@ -4,6 +4,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.Map;
+import java.util.Optional;
 import org.harbinger.api.Refusal;
 import org.harbinger.index.Founding;
 import org.harbinger.index.IndexNode;
@@ -23,6 +24,11 @@ public final class CreationRoute {
         };
 
         Founding read() throws IOException;
+
+        /** Why this server may create no cluster, if it may not. */
+        default Optional<Refusal> refusal() {
+            return Optional.empty();
+        }
     }
 
     private final IndexNode node;
@@ -48,6 +54,9 @@ public final class CreationRoute {
         }
         Founding founding = readPlan();
         gatekeeper.checkOperator(Route.Access.OPERATOR, founding.operatorTokenHash(), authorization);
+        plan.refusal().ifPresent(why -> {
+            throw why;
+        });
         request.write(() -> node.createNewCluster(founding));
         return Map.of("created", true);
     }

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * @param kindsWithMaxAge those whose {@code max_age_s} was set, and does not follow the settings
  * @param credentials the id of the credentials that its servers run on; null from a server before 0.5.0
  * @param generation as it is stated to clients; null likewise
+ * @param lastTicket no write of this epoch has had a higher ticket; null from a server before 0.6.0
+ * @param loadedBackups those of other clusters that it has restored, in order; null before cluster version 11
+ * @param tookOver whether it has taken the place of another cluster; null likewise
  */
 public record RestoreBasis(
         String cluster,
@@ -19,4 +22,21 @@ public record RestoreBasis(
         boolean incomplete,
         List<String> kindsWithMaxAge,
         @Nullable String credentials,
-        @Nullable String generation) {}
+        @Nullable String generation,
+        @Nullable Long lastTicket,
+        @Nullable List<Loaded> loadedBackups,
+        @Nullable Boolean tookOver) {
+    /** A backup, with the id, epoch and last ticket of its cluster. The ticket is 0 if the file does not say. */
+    public record Loaded(String name, String cluster, long epoch, long lastTicket) {}
+
+    /** As a server before 0.6.0 gives it. */
+    public RestoreBasis(
+            String cluster,
+            long epoch,
+            boolean incomplete,
+            List<String> kindsWithMaxAge,
+            @Nullable String credentials,
+            @Nullable String generation) {
+        this(cluster, epoch, incomplete, kindsWithMaxAge, credentials, generation, null, null, null);
+    }
+}

@@ -1,6 +1,7 @@
 package org.harbinger.index.admin;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -11,12 +12,14 @@ import org.harbinger.api.Expected;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
 import org.harbinger.index.directory.BackedUp;
+import org.harbinger.index.directory.Directory;
 import org.harbinger.index.directory.Registry;
 import org.harbinger.index.metadata.ApiKey;
 import org.harbinger.index.metadata.EndedSecrets;
 import org.harbinger.index.metadata.Settings;
 import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.metadata.UnconfirmedKeys;
+import org.harbinger.index.metadata.wire.LoadedBackup;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -223,4 +226,13 @@ public interface Admin {
      * the restore does so for any that are left, but all in one call, which takes too long if there are many.
      */
     CompletableFuture<Optional<String>> leapVersions(@Nullable String cursor);
+
+    /** Enters another cluster's backup among the {@link org.harbinger.index.metadata.LoadedBackups}, before {@link #beginRestore}. */
+    CompletableFuture<Void> noteBackup(LoadedBackup backup);
+
+    /** One page of the read caps of removed sensors, for a backup. */
+    CompletableFuture<Directory.RemovedCaps> removedCaps(@Nullable String cursor);
+
+    /** Gives those ids their caps again, whether or not they are registered here. */
+    CompletableFuture<Void> restoreRemovedCaps(Map<String, Integer> caps);
 }

@@ -1,6 +1,5 @@
 package org.harbinger.index.admin;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -13,6 +12,7 @@ import org.harbinger.index.directory.ShardCalls;
 import org.harbinger.index.directory.wire.ShardRead;
 import org.harbinger.index.metadata.Entries;
 import org.harbinger.index.metadata.MetadataWriter;
+import org.harbinger.index.metadata.StraySensors;
 import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.metadata.wire.Entry;
 
@@ -28,7 +28,12 @@ import org.harbinger.index.metadata.wire.Entry;
  * <p>If the request stops after the first step, {@link Removals} takes the others. Putting the gateway calls them off.
  */
 record GatewayRemoval(
-        MetadataWriter writer, ShardCalls shards, Directory directory, String id, RetryDeadline deadline) {
+        MetadataWriter writer,
+        ShardCalls shards,
+        Directory directory,
+        Restores restores,
+        String id,
+        RetryDeadline deadline) {
     /** Says whether there was such a gateway. The first look spares one that is plainly in use from being closed. */
     CompletableFuture<Boolean> run() {
         return deadline.retry(writer.metadata()::refresh)
@@ -44,15 +49,6 @@ record GatewayRemoval(
                         : carryOn(closed).thenApply(_ -> true));
     }
 
-    /** The entry that opens those of {@code ids} that are closed, if any is. */
-    static List<Entry> reopening(Topology topology, List<String> ids) {
-        var cluster = topology.cluster().toBuilder();
-        ids.forEach(cluster::removeClosedGateways);
-        return cluster.getClosedGatewaysCount() < topology.cluster().getClosedGatewaysCount()
-                ? List.of(Entries.of(cluster))
-                : List.of();
-    }
-
     private List<Entry> closing(Topology seen) {
         return seen.gateway(id) == null || attemptIn(seen) != 0
                 ? List.of()
@@ -66,9 +62,17 @@ record GatewayRemoval(
                 .thenCompose(quiet -> quiet
                         ? deadline.retry(writer.metadata()::refresh).thenCompose(this::anySensor)
                         : CompletableFuture.completedFuture(Optional.of("one that is being registered")))
-                .thenCompose(sensor -> writer.metadata()
-                        .edit(deadline, seen -> ending(seen, attemptIn(closed), sensor.isEmpty()))
+                .thenCompose(sensor -> (sensor.isEmpty() ? spendIfLeft() : Futures.done())
+                        .thenCompose(_ -> writer.metadata()
+                                .edit(deadline, seen -> ending(seen, attemptIn(closed), sensor.isEmpty())))
                         .thenAccept(_ -> refuseIfUsed(sensor)));
+    }
+
+    /** The deletion is the operator's word that the gateway is off. Until now, another cluster may have read the sensors that left it. */
+    private CompletableFuture<Void> spendIfLeft() {
+        return StraySensors.awaitedGateways(writer.metadata().topology()).contains(id)
+                ? restores.distrustAgain(deadline)
+                : Futures.done();
     }
 
     private List<Entry> ending(Topology seen, long attempt, boolean unused) {
@@ -79,11 +83,12 @@ record GatewayRemoval(
         if (attempt == 0 || attemptIn(seen) != attempt) {
             throw new Refusal(Refusal.Code.CONFLICT, "gateway " + id + " was put again or came into use meanwhile");
         }
-        List<Entry> entries = new ArrayList<>(reopening(seen, List.of(id)));
-        if (unused) {
-            entries.add(Entries.deleted(Entries.of(gateway)));
+        var cluster = seen.cluster().toBuilder().removeClosedGateways(id);
+        if (!unused) {
+            return List.of(Entries.of(cluster));
         }
-        return entries;
+        StraySensors.release(id, cluster);
+        return List.of(Entries.of(cluster), Entries.deleted(Entries.of(gateway)));
     }
 
     private long attemptIn(Topology topology) {

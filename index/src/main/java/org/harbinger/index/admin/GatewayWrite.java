@@ -72,10 +72,13 @@ record GatewayWrite(List<Gateway> gateways, Set<String> held) {
         Set<String> heldBefore = heldIn(seen);
         for (Gateway one : saved) {
             Gateway here = seen.gateway(one.id());
-            if (here == null && mayRun) {
+            if (here == null && (mayRun || one.paused())) {
                 write.gateways.add(one);
             } else if (here == null) {
                 write.hold(one);
+            } else if (one.paused() && mayRun && heldBefore.contains(one.id())) {
+                // The operator had paused it, so it is no longer a restore's to resume.
+                write.gateways.add(here);
             } else if (silent.contains(one.id())) {
                 if (!here.paused()) {
                     write.hold(here);

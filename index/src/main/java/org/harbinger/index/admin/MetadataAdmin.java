@@ -1,6 +1,7 @@
 package org.harbinger.index.admin;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -32,6 +33,7 @@ import org.harbinger.index.metadata.MetadataWriter;
 import org.harbinger.index.metadata.Settings;
 import org.harbinger.index.metadata.Surveys;
 import org.harbinger.index.metadata.Topology;
+import org.harbinger.index.metadata.wire.LoadedBackup;
 import org.harbinger.index.placement.Merge;
 import org.harbinger.index.placement.Presplit;
 import org.harbinger.runtime.Host;
@@ -79,7 +81,7 @@ public final class MetadataAdmin implements Admin {
         this.announcer = new Announcer(host, metadata, watch);
         this.restores = new Restores(host, metadata, shards, directory, announcer, rpc.versions());
         this.notices = new ShardNotices(announcer, shards);
-        this.removals = new Removals(host, replicas, surveys, shards, directory);
+        this.removals = new Removals(host, replicas, surveys, shards, directory, restores);
         this.kinds = new KindWriter(metadata, writer, removals, notices);
         this.gatewayWriter = new GatewayWriter(host, metadata, writer, rpc.versions(), restores, notices);
         this.retirement = new ServerRetirement(metadata, writer, surveys);
@@ -321,5 +323,20 @@ public final class MetadataAdmin implements Admin {
     @Override
     public CompletableFuture<Optional<String>> leapVersions(@Nullable String cursor) {
         return directory.leapVersions(cursor);
+    }
+
+    @Override
+    public CompletableFuture<Void> noteBackup(LoadedBackup backup) {
+        return Futures.attempt(() -> restores.noteBackup(backup));
+    }
+
+    @Override
+    public CompletableFuture<Directory.RemovedCaps> removedCaps(@Nullable String cursor) {
+        return directory.removedCaps(cursor);
+    }
+
+    @Override
+    public CompletableFuture<Void> restoreRemovedCaps(Map<String, Integer> caps) {
+        return directory.restoreRemovedCaps(caps);
     }
 }

@@ -25,7 +25,8 @@ import org.slf4j.LoggerFactory;
  * The deletions of kinds and gateways. The operator's only write is the first, which closes the thing in the metadata. All later
  * steps follow from the metadata and are safe to repeat, so the metadata leader carries on any deletion that its request has left.
  */
-record Removals(Host host, Replicas replicas, Surveys surveys, ShardCalls shards, Directory directory) {
+record Removals(
+        Host host, Replicas replicas, Surveys surveys, ShardCalls shards, Directory directory, Restores restores) {
     private static final Logger LOG = LoggerFactory.getLogger(Removals.class);
     private static final long SWEEP_PERIOD_NANOS = 2_000_000_000L;
 
@@ -34,7 +35,7 @@ record Removals(Host host, Replicas replicas, Surveys surveys, ShardCalls shards
     }
 
     GatewayRemoval ofGateway(String id, RetryDeadline deadline) {
-        return new GatewayRemoval(directory.metadataWriter(), shards, directory, id, deadline);
+        return new GatewayRemoval(directory.metadataWriter(), shards, directory, restores, id, deadline);
     }
 
     /** Those that can take a new kind's first shard. */

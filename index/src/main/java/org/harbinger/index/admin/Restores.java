@@ -19,6 +19,7 @@ import org.harbinger.index.directory.Registry;
 import org.harbinger.index.directory.ShardCalls;
 import org.harbinger.index.metadata.BackupMark;
 import org.harbinger.index.metadata.Entries;
+import org.harbinger.index.metadata.LoadedBackups;
 import org.harbinger.index.metadata.MetadataCache;
 import org.harbinger.index.metadata.MetadataWriter;
 import org.harbinger.index.metadata.Recoveries;
@@ -27,6 +28,7 @@ import org.harbinger.index.metadata.StatedGeneration;
 import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.metadata.wire.ClusterEntry;
 import org.harbinger.index.metadata.wire.ClusterEntryOrBuilder;
+import org.harbinger.index.metadata.wire.LoadedBackup;
 import org.harbinger.index.metadata.wire.Loss;
 import org.harbinger.index.metadata.wire.Repairs;
 import org.harbinger.index.shard.wire.Command;
@@ -104,7 +106,13 @@ record Restores(
                 .thenCompose(announcer::announce);
     }
 
-    /** For a write that resumes a gateway. It is no step of a restore, so it neither overtakes one nor gives way to one. */
+    CompletableFuture<Void> noteBackup(LoadedBackup backup) {
+        versions.require(ClusterVersion.RELEASE_0_6);
+        return metadata.serve(
+                deadline -> Futures.discard(edit(deadline, List.of(), cluster -> LoadedBackups.note(cluster, backup))));
+    }
+
+    /** For a write that resumes or deletes a gateway. It is no step of a restore, so it neither overtakes one nor gives way to one. */
     CompletableFuture<Void> distrustAgain(RetryDeadline deadline) {
         return distrustAll(0, 0, false, List.of(), deadline);
     }

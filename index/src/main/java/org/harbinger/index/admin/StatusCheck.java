@@ -19,6 +19,7 @@ import org.harbinger.index.admin.ClusterStatus.ServerStatus;
 import org.harbinger.index.metadata.ApiKey;
 import org.harbinger.index.metadata.ClosedParts;
 import org.harbinger.index.metadata.Server;
+import org.harbinger.index.metadata.StraySensors;
 import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.metadata.UnconfirmedKeys;
 import org.harbinger.index.metadata.wire.GroupEntry;
@@ -194,6 +195,14 @@ final class StatusCheck {
                     "A restore has left these gateways paused, so no sensor is read there: " + some(held, held.size()),
                     "Restart each with this cluster's credentials, and run: harbinger gateways resume ID."
                             + " If one is meant to be off, run: harbinger gateways pause ID");
+        }
+        List<String> left = StraySensors.awaitedGateways(topology);
+        if (!left.isEmpty()) {
+            note(
+                    Health.HEALTHY,
+                    "Sensors that have left these gateways are not read, since the cluster of a backup may still read them there: "
+                            + some(left, left.size()),
+                    "Restart each with this cluster's credentials, and resume it. If one is switched off for good, delete it.");
         }
     }
 

@@ -11,6 +11,7 @@ import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.harbinger.api.ClusterVersion;
@@ -43,6 +44,7 @@ import org.harbinger.index.metadata.Recoveries;
 import org.harbinger.index.metadata.ShardRange;
 import org.harbinger.index.metadata.Tickets;
 import org.harbinger.index.metadata.Topology;
+import org.harbinger.index.shard.ReadCaps;
 import org.harbinger.index.time.ServerClock;
 import org.harbinger.runtime.Host;
 import org.jspecify.annotations.Nullable;
@@ -304,10 +306,7 @@ public final class Directory implements Registry {
         return metadata.serve(deadline -> deadline.retry(metadata::refresh)
                 .thenComposeAsync(
                         topology -> {
-                            if (!topology.cluster().getRestoring()
-                                    || topology.cluster().getSeqFloor() == 0) {
-                                throw new Refusal(Refusal.Code.CONFLICT, "no restore is under way; start it again");
-                            }
+                            requireRestore(topology);
                             BulkRows<BackedUp> bulk =
                                     new BulkRows<>(rows, row -> row.sensor().id(), row -> check(row, topology));
                             return pacer.inSlices(
@@ -371,6 +370,42 @@ public final class Directory implements Registry {
                     .thenCompose(rows -> leap.raiseAmong(rows)
                             .thenApply(_ -> Optional.ofNullable(at.next(rows.size(), MAX_BATCH, all, topology))));
         }));
+    }
+
+    /** One page of the read caps that removed sensors have left, by id. The cursor is null after the last. */
+    public record RemovedCaps(
+            Map<String, Integer> caps, @Nullable String nextCursor) {}
+
+    /** See {@link org.harbinger.index.admin.Admin#removedCaps}. */
+    public CompletableFuture<RemovedCaps> removedCaps(@Nullable String cursor) {
+        return metadata.serve(deadline -> deadline.retry(metadata::refresh).thenCompose(topology -> {
+            Share all = new Share(0, 1);
+            ListCursor at = ListCursor.parse(cursor, all, topology);
+            return deadline.retry(() -> partitions.page(at.partition(), at.row(), MAX_BATCH))
+                    .thenApply(rows -> new RemovedCaps(
+                            rows.stream()
+                                    .filter(row -> row.getTombstone().getReadCap() != ReadCaps.NONE)
+                                    .collect(Collectors.toMap(
+                                            Row::getId,
+                                            row -> row.getTombstone().getReadCap())),
+                            at.next(rows.size(), MAX_BATCH, all, topology)));
+        }));
+    }
+
+    /** See {@link org.harbinger.index.admin.Admin#restoreRemovedCaps}. */
+    public CompletableFuture<Void> restoreRemovedCaps(Map<String, Integer> caps) {
+        return metadata.serve(deadline -> deadline.retry(metadata::refresh).thenCompose(topology -> {
+            versions.require(ClusterVersion.RELEASE_0_6);
+            requireRestore(topology);
+            BulkRows.requireBatch(caps.size());
+            return sensors.cap(caps, deadline).thenAccept(done -> done.forEach(Outcome::savedOrThrow));
+        }));
+    }
+
+    private static void requireRestore(Topology topology) {
+        if (!topology.cluster().getRestoring() || topology.cluster().getSeqFloor() == 0) {
+            throw new Refusal(Refusal.Code.CONFLICT, "no restore is under way; start it again");
+        }
     }
 
     /** Those with no reading and a blank model. A recovery or a move takes the reading, and leaves what was learnt. */

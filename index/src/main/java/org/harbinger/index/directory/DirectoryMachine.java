@@ -21,6 +21,7 @@ import org.harbinger.index.directory.wire.KindFence;
 import org.harbinger.index.directory.wire.Row;
 import org.harbinger.index.directory.wire.Rows;
 import org.harbinger.index.directory.wire.StoredShares;
+import org.harbinger.index.shard.ReadCaps;
 
 /**
  * One partition of the id directory. A row moves only like this, and each step names the epoch that it expects:
@@ -251,6 +252,11 @@ public final class DirectoryMachine implements StateMachine {
 
     private boolean finish(Row row, Row asked, long versionFloor) {
         Row.Builder next = row.toBuilder().setEpoch(row.getEpoch() + 1).clearIntent();
+        int cap = row.getIntent().getSensor().getOwed().getReadCap();
+        if (!row.getIntent().hasTarget() && cap != ReadCaps.NONE) {
+            next.getTombstoneBuilder()
+                    .setReadCap(ReadCaps.lower(row.getTombstone().getReadCap(), cap));
+        }
         return isUnderWay(row, asked)
                 && Math.max(row.getEpoch(), versionFloor) >= fenceOf(EVERY_KIND).getVersionFloor()
                 && put(

@@ -31,6 +31,20 @@ record RestoredRow(BackedUp line, Found found, boolean own, long seqFloor, Topol
         return present == null ? arriving(saved) : completing(saved, present);
     }
 
+    /** The first backup that has the sensor says what its writes left out. Another may be older, and must undo nothing of it. */
+    Found withAssumptionsSettled() {
+        Found dated = Assumptions.hasUnknownPast(found.row(), metadata) ? Assumptions.withKnownPast(found) : found;
+        return own ? dated : Assumptions.giving(dated, DefaultedField.ALL);
+    }
+
+    /** Whether the backup's cluster reads it through a gateway that it is not behind here. */
+    boolean hasAnotherGatewayHere() {
+        Registered present = found.sensor();
+        return !own
+                && present != null
+                && !present.sensor().gateway().equals(line.sensor().gateway());
+    }
+
     private Intent arriving(BackedUp saved) {
         Intent.Builder intent =
                 saved.intent(found.row().getTombstone(), seqFloor, restoredMillis(), hasArms()).toBuilder();

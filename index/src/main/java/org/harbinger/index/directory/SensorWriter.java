@@ -41,10 +41,12 @@ import org.harbinger.index.metadata.MetadataCache;
 import org.harbinger.index.metadata.MetadataWriter;
 import org.harbinger.index.metadata.Recoveries;
 import org.harbinger.index.metadata.SharedGateways;
+import org.harbinger.index.metadata.StraySensors;
 import org.harbinger.index.metadata.Tickets;
 import org.harbinger.index.metadata.Tickets.Admission;
 import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.metadata.wire.WriteStamp;
+import org.harbinger.index.shard.ReadCaps;
 import org.harbinger.index.shard.wire.Registration;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -286,6 +288,32 @@ final class SensorWriter {
         return Plan.of(found, intent.build(), HeapRoom.NONE);
     }
 
+    /** Lowers the read caps of ids, or those of their tombstones if they are not registered. */
+    CompletableFuture<List<Outcome>> cap(Map<String, Integer> caps, RetryDeadline deadline) {
+        Call call = new Call(deadline);
+        return deadline.untilAll(
+                List.copyOf(caps.keySet()),
+                CONTENDED,
+                open -> resolver.resolve(open, false, deadline)
+                        .thenCompose(found -> tryAll(
+                                found,
+                                found.stream()
+                                        .map(one -> planWithCap(
+                                                one, caps.getOrDefault(one.row().getId(), ReadCaps.NONE)))
+                                        .toList(),
+                                call)));
+    }
+
+    private static Plan planWithCap(Found found, int cap) {
+        int known = found.carried().getReadCap();
+        if (ReadCaps.lower(known, cap) == known) {
+            return Plan.PASSED_OVER;
+        }
+        Intent.Builder intent = found.rewritten().getIntent().toBuilder();
+        intent.getSensorBuilder().getOwedBuilder().setReadCap(cap);
+        return Plan.of(found, intent.build(), HeapRoom.NONE);
+    }
+
     private CompletableFuture<Saved> changeBy(
             String id, int givenFields, BiFunction<Registered, Found, Plan> planner, RetryDeadline deadline) {
         Call call = new Call(deadline, 1);
@@ -344,25 +372,30 @@ final class SensorWriter {
                 CONTENDED,
                 open -> resolver.resolve(
                                 open.stream().map(one -> one.sensor().id()).toList(), joins, call.deadline)
-                        .thenCompose(found -> tryAll(
-                                found.stream()
-                                        .map(one -> Assumptions.hasUnknownPast(one.row(), metadata.topology())
-                                                ? Assumptions.withKnownPast(one)
-                                                : one)
-                                        .toList(),
+                        .thenCompose(found -> tryRestoring(
                                 IntStream.range(0, open.size())
-                                        .mapToObj(i ->
-                                                call.isUnordered && found.get(i).sensor() == null
-                                                        ? Plan.PASSED_OVER
-                                                        : plan(new RestoredRow(
-                                                                open.get(i),
-                                                                found.get(i),
-                                                                own,
-                                                                seqFloor,
-                                                                metadata.topology(),
-                                                                assumptions)))
+                                        .mapToObj(i -> new RestoredRow(
+                                                open.get(i),
+                                                found.get(i),
+                                                own,
+                                                seqFloor,
+                                                metadata.topology(),
+                                                assumptions))
                                         .toList(),
                                 call)));
+    }
+
+    private CompletableFuture<List<Optional<Outcome>>> tryRestoring(List<RestoredRow> rows, Call call) {
+        Map<String, String> left = rows.stream()
+                .filter(RestoredRow::hasAnotherGatewayHere)
+                .map(row -> row.line().sensor())
+                .collect(Collectors.toMap(Sensor::id, Sensor::gateway));
+        List<Found> found =
+                rows.stream().map(RestoredRow::withAssumptionsSettled).toList();
+        List<Plan> plans = rows.stream()
+                .map(row -> call.isUnordered && row.found().sensor() == null ? Plan.PASSED_OVER : plan(row))
+                .toList();
+        return noteStrays(left, metadata.topology(), call.deadline).thenCompose(_ -> tryAll(found, plans, call));
     }
 
     /** The {@code outcomes}, with those of a second try in place of the refusals for {@code parameter}. */
@@ -512,8 +545,13 @@ final class SensorWriter {
         RetryDeadline deadline = call.deadline;
         List<Row> writes = new ArrayList<>();
         List<Outcome> outcomes = new ArrayList<>();
+        Map<String, String> left = new HashMap<>();
         for (int i = 0; i < found.size(); i++) {
             Plan plan = plans.get(i);
+            Registered old = found.get(i).sensor();
+            if (old != null && plan.intent != null && plan.intent.getSensor().getWasShared()) {
+                left.put(old.sensor().id(), old.sensor().gateway());
+            }
             outcomes.add(plan.outcomeIn(topology));
             if (plan.isTaken()) {
                 Row.Builder row = found.get(i).row().toBuilder();
@@ -525,6 +563,7 @@ final class SensorWriter {
                 .anyMatch(row -> !row.hasHome() && row.getIntent().hasTarget());
         return (adds ? BackupMark.clear(metadata, topology, deadline) : Futures.done())
                 .thenCompose(_ -> shareGateways(writes, topology, deadline))
+                .thenCompose(_ -> noteStrays(left, topology, deadline))
                 .thenCompose(_ -> carryOut(writes, admission, call))
                 .thenApply(overtaken -> IntStream.range(0, found.size())
                         .mapToObj(i -> Optional.of(outcomes.get(i))
@@ -544,6 +583,15 @@ final class SensorWriter {
                         || SharedGateways.handingTo(gateways, topology).isEmpty()
                 ? Futures.done()
                 : metadata.edit(deadline, seen -> SharedGateways.handingTo(gateways, seen));
+    }
+
+    /** {@code left} gives the gateway that each id is no longer behind. */
+    private CompletableFuture<?> noteStrays(Map<String, String> left, Topology topology, RetryDeadline deadline) {
+        return left.isEmpty()
+                        || !assumptions.versions().has(ClusterVersion.RELEASE_0_6)
+                        || StraySensors.leaving(left, topology).isEmpty()
+                ? Futures.done()
+                : metadata.edit(deadline, seen -> StraySensors.leaving(left, seen));
     }
 
     /** Records each row's write and finishes its intent. Gives the ids of those rows that had changed first. */

@@ -48,6 +48,7 @@ public final class SharedGateways {
         for (Gateway gateway : written) {
             if (!gateway.paused()) {
                 shared.remove(gateway.id());
+                StraySensors.release(gateway.id(), cluster);
             } else if (cluster.getRepairs().getPausesNewGateways()
                     || cluster.getRepairs().hasOldCluster()) {
                 shared.add(gateway.id());

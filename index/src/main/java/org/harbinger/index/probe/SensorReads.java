@@ -6,6 +6,7 @@ import org.harbinger.api.Reason;
 import org.harbinger.core.ledger.Ledger;
 import org.harbinger.core.ledger.Reads;
 import org.harbinger.core.table.SensorTable;
+import org.harbinger.index.metadata.StraySensors;
 import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.search.wire.WantedRead;
 import org.harbinger.index.shard.ShardState;
@@ -104,7 +105,8 @@ final class SensorReads implements Reads {
                 && Ledger.allows(table.fullAtMillis(slot), pipeline.tickMillis())
                 && !isResting(slot)
                 && !pipeline.hasJustAnswered(slot)
-                && !awaitsRecount(slot);
+                && !awaitsRecount(slot)
+                && !StraySensors.includes(table.id(slot), topology.get());
     }
 
     /** A forced recovery may have given the sensor back a share of its device that another has taken since. */

@@ -199,6 +199,7 @@ public final class Rescue {
                     Rescued rescued = new Rescued(
                             name,
                             node,
+                            found,
                             recovered,
                             Stream.concat(damage.stream(), report.stream().filter(Rescue::concernsData))
                                     .toList());

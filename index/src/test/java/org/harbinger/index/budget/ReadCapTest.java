@@ -4,16 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.harbinger.index.CappedSensors.CAP;
 import static org.harbinger.index.CappedSensors.capOf;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.CappedSensors;
 import org.harbinger.index.Rescues;
 import org.harbinger.index.TestCluster;
-import org.harbinger.index.directory.BackedUp;
-import org.harbinger.knownbugs.KnownBug;
+import org.harbinger.index.directory.Directory;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Only the operator ends a cap. {@code ReleasedArmsTest} takes caps from real folders through moves, removals and a restore. */
 class ReadCapTest {
@@ -54,16 +57,30 @@ class ReadCapTest {
         assertThat(readsInABusyHour(cluster)).isBetween(10, CAP);
     }
 
-    @Test
-    @KnownBug(
-            value = "A backup has no removed sensors: journal/checking-the-upgrade-to-0.5.0.md",
-            failsWith = "its cap in the new cluster.*not to be null")
-    void shouldOutlastARemovalAndThenARestoreIntoANewCluster() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldOutlastARemovalAndThenARestoreIntoANewCluster(boolean registeredFirst) {
         TestCluster cluster = new TestCluster(1, 1);
         CappedSensors.register(cluster, List.of(DOCK));
         cluster.await(cluster.registry().delete(DOCK.id()));
 
-        NewCluster.restore(cluster, cluster.listAll().stream().map(BackedUp::of).toList());
+        Map<String, Integer> caps = new HashMap<>();
+        String cursor = null;
+        do {
+            Directory.RemovedCaps page = cluster.await(cluster.admin().removedCaps(cursor));
+            caps.putAll(page.caps());
+            cursor = page.nextCursor();
+        } while (cursor != null);
+
+        NewCluster.create(cluster);
+        if (registeredFirst) {
+            cluster.await(cluster.registry().put(DOCK));
+        }
+        cluster.await(cluster.admin().markRestore(true));
+        cluster.await(cluster.admin().beginRestore(0, 1, false));
+        cluster.await(cluster.admin().restoreRemovedCaps(caps));
+        cluster.await(cluster.admin().markRestore(false));
+        assertThat(cluster.listAll()).hasSize(registeredFirst ? 1 : 0);
         cluster.await(cluster.registry().put(DOCK));
 
         assertThat(capOf(cluster, DOCK)).as("its cap in the new cluster").isEqualTo(CAP);

@@ -122,6 +122,17 @@ class RegisteredBeforeRestoreTest {
     }
 
     @Test
+    void anOlderBackupFillsInNothingThatALaterOneHadAtItsDefault() {
+        Backup later = backUp(old, dock("a"));
+        put(bare("a"));
+
+        later.restoreInto(next);
+        backup.restoreInto(next);
+
+        assertThat(get("a").sensor()).isEqualTo(dock("a"));
+    }
+
+    @Test
     void aDeviceThatCannotTakeTheSensorStopsNoRestore() {
         put(bare("a"), dock("other").withDevice("post", 30));
 

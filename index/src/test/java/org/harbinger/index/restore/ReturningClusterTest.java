@@ -25,6 +25,7 @@ import org.harbinger.runtime.Role;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A lost cluster starts again after its backup was restored. Both have the same credentials here, so no certificate keeps them apart. */
@@ -202,11 +203,28 @@ class ReturningClusterTest {
         assertThat(contacts()).hasSize(before);
     }
 
-    @Test
-    @KnownBug(value = NOBODY_TELLS_IT, failsWith = "to be less than or equal to: 30L")
-    void shouldKeepTheBudgetOfASensorThatGoesToAnotherGateway() {
+    enum Way {
+        WRITTEN,
+        REMOVED_FIRST,
+        IMPORTED_BEFORE_THE_RESTORE
+    }
+
+    /** The old gateway is then resumed or deleted, just after the old cluster has emptied the sensor's bucket. */
+    @ParameterizedTest
+    @CsvSource({"WRITTEN, false", "WRITTEN, true", "REMOVED_FIRST, true", "IMPORTED_BEFORE_THE_RESTORE, false"})
+    void shouldKeepTheBudgetOfASensorThatGoesToAnotherGateway(Way way, boolean deleted) {
+        Sensor moved = Sensor.of(DOCK.id(), DOCK.kind(), "south", DOCK.lat(), DOCK.lon());
+        if (way == Way.IMPORTED_BEFORE_THE_RESTORE) {
+            old.await(next.admin().putGateways(List.of(SOUTH)));
+            old.await(next.registry().put(moved));
+        }
         takeOver(stated);
-        old.await(next.registry().put(Sensor.of(DOCK.id(), DOCK.kind(), "south", DOCK.lat(), DOCK.lon())));
+        if (way == Way.REMOVED_FIRST) {
+            old.await(next.registry().delete(DOCK.id()));
+        }
+        old.await(next.registry().put(moved));
+        assertThat(old.await(next.admin().status()).problems())
+                .anyMatch(problem -> problem.what().endsWith("may still read them there: north."));
         old.start("s0");
         old.runSeconds(10);
 
@@ -214,7 +232,17 @@ class ReturningClusterTest {
             old.demand(DOCK);
             demandOfNext();
         });
+        old.machine("s0").crash();
+        old.restartGateway("north");
+        if (deleted) {
+            old.await(next.admin().deleteGateway("north"));
+        } else {
+            old.await(next.admin().putGateways(List.of(NORTH)));
+        }
+        int before = contacts().size();
+        demandFor(1_200, this::demandOfNext);
 
+        assertThat(contacts()).hasSizeGreaterThan(before);
         assertThat(contactsInTheWorstHour()).isLessThanOrEqualTo(30);
     }
 
@@ -246,6 +274,21 @@ class ReturningClusterTest {
         demandFor(200, this::demandOfNext);
 
         assertThat(contactsInTheWorstHour()).isLessThanOrEqualTo(30);
+    }
+
+    /** A rescue's file has the pause, and the regular backup that completes it is from before. The gateway may have been here already. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldResumeNoGatewayThatWasPausedInAnyBackup(boolean heldAlready) {
+        Gateway paused = new Gateway(SOUTH.id(), SOUTH.address(), SOUTH.readsPerSecond(), true);
+        old.await(next.admin().markRestore(true));
+        old.await(next.admin().restoreGateways(List.of(heldAlready ? SOUTH : paused), false));
+        old.await(next.admin().beginTakeOver(0, 1, stated));
+        old.await(next.admin().restoreGateways(List.of(paused), true));
+
+        takeOver(stated);
+
+        assertThat(next.topology().gateway("south")).isEqualTo(paused);
     }
 
     private void demandFor(int seconds, Runnable demand) {

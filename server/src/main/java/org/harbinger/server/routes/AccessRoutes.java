@@ -137,10 +137,15 @@ public final class AccessRoutes {
                                     .isEmpty(),
                     "feed",
                     "can be given to an existing key only together with a new secret; ask for one");
-            double quota = gateway.isEmpty() && !readsFeed
+            // A request that only gives or takes a right keeps the quota.
+            double quota = gateway.isEmpty() && !readsFeed && (old.isEmpty() || (feed == null && push == null))
                     ? fields.number("queries_per_s")
                     : fields.number(
                             "queries_per_s", old.map(ApiKey::queriesPerSecond).orElse(0.0));
+            Refusal.require(
+                    quota != 0 || readsFeed || !gateway.isEmpty() || fields.has("queries_per_s"),
+                    "queries_per_s",
+                    "is needed, since the key would have no other right; to end it, revoke it");
             return new ApiKey(name, hash, quota, gateway, readsFeed);
         }));
         node.revocations().awaitSaved().join();

@@ -9,9 +9,11 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.harbinger.api.Area;
 import org.harbinger.api.ClusterGeneration;
+import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Liabilities;
@@ -21,10 +23,14 @@ import org.harbinger.api.Refusal;
 import org.harbinger.index.IndexNode;
 import org.harbinger.index.admin.Admin;
 import org.harbinger.index.directory.BackedUp;
+import org.harbinger.index.directory.Directory;
+import org.harbinger.index.directory.Registry;
 import org.harbinger.index.metadata.ApiKey;
+import org.harbinger.index.metadata.LoadedBackups;
 import org.harbinger.index.metadata.Recoveries;
 import org.harbinger.index.metadata.StatedGeneration;
 import org.harbinger.index.metadata.Topology;
+import org.harbinger.index.metadata.wire.LoadedBackup;
 import org.harbinger.index.shard.SavedOrders;
 import org.harbinger.index.shard.wire.LocationEpoch;
 import org.harbinger.server.http.Reply;
@@ -73,6 +79,11 @@ public final class RestoreRoutes {
                         .withBodyUpTo(CatalogRoutes.MAX_BODY_BYTES),
                 Route.of("POST /v1/restores/current/keys", OPERATOR, this::key),
                 Route.of("POST /v1/restores/current/ended-secrets", OPERATOR, this::endSecrets),
+                Route.of("POST /v1/restores/current/origin", OPERATOR, this::noteBackup),
+                Route.of("GET /v1/restores/removed-caps", OPERATOR, this::removedCaps)
+                        .taking("cursor"),
+                Route.of("POST /v1/restores/current/removed-caps", OPERATOR, this::restoreCaps)
+                        .withBodyUpTo(JsonLines.MAX_BYTES),
                 Route.of("POST /v1/restores", OPERATOR, this::prepare),
                 Route.of("POST /v1/restores/current/versions", OPERATOR, this::leapVersions)
                         .taking("cursor"),
@@ -198,6 +209,7 @@ public final class RestoreRoutes {
 
     private RestoreBasis basis(Topology metadata) {
         long id = metadata.cluster().getId();
+        boolean keepsList = node.clusterVersion() >= ClusterVersion.RELEASE_0_6.number();
         return new RestoreBasis(
                 id == 0 ? "" : Long.toHexString(id),
                 metadata.epoch(),
@@ -207,7 +219,64 @@ public final class RestoreRoutes {
                         .map(Kind::name)
                         .toList(),
                 credentialsId,
-                metadata.statedGeneration().toString());
+                metadata.statedGeneration().toString(),
+                metadata.tickets().getTo(),
+                keepsList
+                        ? LoadedBackups.in(metadata.cluster()).stream()
+                                .map(one -> new RestoreBasis.Loaded(
+                                        one.getName(), one.getCluster(), one.getEpoch(), one.getLastTicket()))
+                                .toList()
+                        : null,
+                keepsList ? metadata.cluster().getFollowedId() != 0 : null);
+    }
+
+    /** Throws a {@link Refusal} unless a backup can have these. */
+    public static LoadedBackup stored(RestoreBasis.Loaded backup) {
+        Refusal.require(backup.cluster().matches("\\p{XDigit}{0,16}"), "cluster", "must be as the backup has it");
+        return LoadedBackup.newBuilder()
+                .setName(backup.name())
+                .setCluster(backup.cluster())
+                .setEpoch(backup.epoch())
+                .setLastTicket(backup.lastTicket())
+                .build();
+    }
+
+    private Map<String, Integer> noteBackup(Request request) {
+        Fields fields = request.fields().allowOnly(List.of("name", "cluster", "epoch", "last_ticket"));
+        Names.requireId("name", fields.text("name"));
+        LoadedBackup backup = stored(new RestoreBasis.Loaded(
+                fields.text("name"),
+                fields.text("cluster", ""),
+                fields.wholeNumber("epoch"),
+                fields.wholeNumber("last_ticket")));
+        request.write(() -> admin.noteBackup(backup));
+        return Map.of("saved", 1);
+    }
+
+    private Map<String, Object> removedCaps(Request request) {
+        Directory.RemovedCaps page =
+                admin.removedCaps(request.parameters().optional("cursor")).join();
+        String next = page.nextCursor();
+        return next == null ? Map.of("caps", page.caps()) : Map.of("caps", page.caps(), "next_cursor", next);
+    }
+
+    private Map<String, Integer> restoreCaps(Request request) {
+        Map<String, Integer> caps = new TreeMap<>();
+        JsonLines.parse(
+                        request.body(),
+                        fields -> removedCap(
+                                fields.allowOnly(List.of("id", "read_cap")).text("id"), fields.integer("read_cap", 0)))
+                .all(Registry.MAX_BATCH)
+                .forEach(cap -> caps.merge(cap.getKey(), cap.getValue(), Math::min));
+        request.write(() -> admin.restoreRemovedCaps(caps));
+        return Map.of("saved", caps.size());
+    }
+
+    /** Throws a {@link Refusal} unless a removed sensor can have left this. */
+    public static Map.Entry<String, Integer> removedCap(String id, int cap) {
+        Names.requireId("id", id);
+        Refusal.require(cap >= 1 && cap <= Liabilities.MOST_READ_CAP, "read_cap", "must be from 1 to 25");
+        return Map.entry(id, cap);
     }
 
     private Map<String, Integer> prepare(Request request) {
