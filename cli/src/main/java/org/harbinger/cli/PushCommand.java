@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
 import org.harbinger.api.PushedReading;
 import org.harbinger.client.HarbingerClient;
 import org.harbinger.client.Pusher;
@@ -111,6 +112,10 @@ final class PushCommand implements Callable<Integer> {
         int read;
         while ((read = in.read(buffer, held, Math.min(requestBytes.next(), buffer.length - held))) >= 0) {
             held += read;
+            // In UTF-16, with or without its mark, one of the first four bytes of a line of JSON is 0.
+            if (linesSent == 0 && IntStream.range(0, Math.min(held, 4)).anyMatch(i -> buffer[i] == 0)) {
+                throw new IllegalArgumentException("the lines seem to be in UTF-16; convert them to UTF-8");
+            }
             int whole = held;
             while (whole > 0 && buffer[whole - 1] != '\n') {
                 whole--;

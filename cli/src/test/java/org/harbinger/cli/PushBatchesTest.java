@@ -1,5 +1,6 @@
 package org.harbinger.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +13,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.harbinger.ports.Ports;
 import org.harbinger.wire.PushLines;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -19,6 +21,17 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(120)
 class PushBatchesTest {
+    @Test
+    void aFileInUtf16IsRefusedByNameBeforeAnythingIsSent(@TempDir Path folder) throws IOException {
+        Path file = Files.writeString(folder.resolve("readings.jsonl"), "{\"id\": \"d\"}\n", UTF_16);
+        Map<String, String> nowhere = Map.of("HARBINGER_URL", "http://" + Ports.freeAddress(), "HARBINGER_TOKEN", "token");
+
+        try (Launched push = new Launched(nowhere, "push", file.toString())) {
+            assertThat(push.awaitExit()).isNotZero();
+            assertThat(push.output()).contains("UTF-16");
+        }
+    }
+
     @Test
     void aFileStartsWithARequestThatAThinLinkCanCarry(@TempDir Path folder) throws IOException {
         String lines = "{\"id\": \"d\", \"value\": 7, \"taken_at\": \"2027-01-15T08:00:00Z\"}\n".repeat(7000);
