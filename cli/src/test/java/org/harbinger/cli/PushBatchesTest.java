@@ -24,7 +24,8 @@ class PushBatchesTest {
     @Test
     void aFileInUtf16IsRefusedByNameBeforeAnythingIsSent(@TempDir Path folder) throws IOException {
         Path file = Files.writeString(folder.resolve("readings.jsonl"), "{\"id\": \"d\"}\n", UTF_16);
-        Map<String, String> nowhere = Map.of("HARBINGER_URL", "http://" + Ports.freeAddress(), "HARBINGER_TOKEN", "token");
+        Map<String, String> nowhere =
+                Map.of("HARBINGER_URL", "http://" + Ports.freeAddress(), "HARBINGER_TOKEN", "token");
 
         try (Launched push = new Launched(nowhere, "push", file.toString())) {
             assertThat(push.awaitExit()).isNotZero();

@@ -154,7 +154,7 @@ final class FeedTap {
         SensorTable table = state.table;
         double value = table.value(slot);
         long takenMillis = table.takenAtMillis(slot);
-        boolean repeats = bringsBack;
+        boolean repeats = bringsBack || bringsStoredSampleBack();
         if (said == null && takenMillis == waitingMillis) {
             repeats |= hasWaitingHadALine;
             waitingValue = Double.NaN;
@@ -166,6 +166,17 @@ final class FeedTap {
         said = null;
         isNumbered = true;
         noteShown();
+    }
+
+    /** The order still has the sample as a stored one, and the reading that it gave has been dropped, as by a removal. */
+    private boolean bringsStoredSampleBack() {
+        NewestObservation newest = state.newest.get(slot);
+        return state.uses(ClusterVersion.RELEASE_0_6)
+                && said != null
+                && order == Order.ALIKE
+                && shownMillis == Long.MIN_VALUE
+                && newest != null
+                && newest.source() == Observation.Source.STORED;
     }
 
     /** For a push or an answer, which came at that time. {@code source} is null if the sensor had no part in the change. */

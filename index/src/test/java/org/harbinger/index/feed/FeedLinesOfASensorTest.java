@@ -196,6 +196,19 @@ class FeedLinesOfASensorTest {
     }
 
     @Test
+    void aStoredSampleThatBringsARemovedReadingBackIsLate() {
+        cluster.reply = Reply.aged(6, 60_000);
+        cluster.demand(dock);
+        cluster.await(cluster.registry().delete(dock.id()));
+        cluster.await(cluster.registry().put(dock));
+        cluster.runSeconds(6);
+        cluster.reply = Reply.aged(6, 60_000 + (int) (cluster.sim.nowMillis() - startMillis));
+        cluster.demand(dock);
+
+        assertThat(lines()).containsExactly("1 6 stored ok", "2 6 stored ok late");
+    }
+
+    @Test
     void pushesThatAreListedNewestFirstAreLate() {
         long at = now();
         PushedReading[] pushes = {

@@ -115,7 +115,7 @@ class FeedUnderFaultsTest {
 
     private void work(int round) {
         Registry registry = cluster.node(anyServer()).registry();
-        // Each sensor has its turn every eighth round, since a push that is overtaken by a later one is not saved.
+        // Each sensor has its turn every eighth round, so that few requests are overtaken.
         long firstMillis = cluster.sim.nowMillis() / 1_000 * 1_000 - 999;
         for (int n = round % 8; n < 80; n += 8) {
             String id = city.sensors.get(n).id();
