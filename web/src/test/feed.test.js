@@ -4,6 +4,8 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { createServer } from "node:http";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Servers } from "../main/client/servers.js";
 import { FeedGap, HarbingerClient } from "../main/client/index.js";
 
 /** @typedef {(response: ServerResponse) => void} Behaviour */
@@ -30,7 +32,8 @@ async function clientOf(context, behaviours) {
   context.after(() => server.close().closeAllConnections());
   await once(server.listen(0, "127.0.0.1"), "listening");
   const { port } = /** @type {import("node:net").AddressInfo} */ (server.address());
-  return { client: new HarbingerClient([`http://127.0.0.1:${port}`]), cursors };
+  const url = `http://127.0.0.1:${port}`;
+  return { client: new HarbingerClient([url]), cursors, url };
 }
 
 test("a reader asks again for a page that failed or was cut short, and ends once it has caught up", async (context) => {
@@ -72,4 +75,39 @@ test("a follower outlasts an overload, but not a revoked key", async (context) =
   assert.equal((await pages.next()).value?.cursor, "a");
   await assert.rejects(pages.next(), { status: 401 });
   assert.deepEqual(troubles, ["busy"]);
+});
+
+test("a page may take as long as its bytes keep coming", async (context) => {
+  const partBytes = 16_000;
+  let [virtualMs, sendMore] = [performance.now(), () => {}];
+  context.mock.method(performance, "now", () => virtualMs);
+  const { url } = await clientOf(context, [
+    (response) => {
+      let parts = 0;
+      sendMore = () => void (++parts > 20 ? response.end() : response.write("x".repeat(partBytes)));
+      sendMore();
+    },
+  ]);
+  /** @type {(status: number, headers: Headers, content: Response) => Promise<number>} */
+  const read = async (_status, _headers, content) => {
+    const reader = /** @type {ReadableStream<Uint8Array>} */ (content.body).getReader();
+    let bytes = 0;
+    for (let part = await reader.read(); !part.done; part = await reader.read()) {
+      bytes += part.value.length;
+      if (bytes % partBytes > 0) continue;
+      virtualMs += 1000;
+      await sleep(20);
+      sendMore();
+    }
+    return bytes;
+  };
+
+  const { body } = await new Servers([url], { patienceMs: 5 }).get({
+    path: () => "/",
+    waitMs: 0,
+    read,
+    isComplete: () => true,
+  });
+
+  assert.equal(body, 20 * partBytes);
 });

@@ -10,6 +10,8 @@ import { Pacer } from "./pacer.js";
 const FIRST_PAUSE_MS = 200;
 const LONGEST_PAUSE_MS = 1000;
 const SECOND_OPINION_MS = 1000;
+/** A page of the feed that keeps up with 64 kbit/s is never late. */
+const SLOWEST_BYTE_MS = 0.125;
 const LONGEST_REPLY_BYTES = 64 << 20;
 
 /** A request that was refused, or that no server answered (status 503). */
@@ -143,7 +145,13 @@ export class Servers {
     // Once `deserted` has resolved it ends every wait at once, so it may end only one.
     let isDeserted = false;
     deserted.then(() => (isDeserted = true));
-    const underWay = new Map([[first, this.#ask(first, request, 0)]]);
+    let lastPartMs = startMs;
+    // A search's answer goes stale on its way, so it gets no more time for being long.
+    const progressed = (/** @type {number} */ bytes) => {
+      if (request.read) deadlineMs += Math.min(performance.now() - lastPartMs, bytes * SLOWEST_BYTE_MS);
+      lastPartMs = performance.now();
+    };
+    const underWay = new Map([[first, this.#ask(first, request, 0, progressed)]]);
     /** @type {Arrival | undefined} */
     let incomplete;
     /** @param {() => boolean} pay */
@@ -153,7 +161,7 @@ export class Servers {
       if (next === undefined || !pay()) return;
       last = next;
       askedAnother = true;
-      underWay.set(next, this.#ask(next, request, performance.now() - startMs));
+      underWay.set(next, this.#ask(next, request, performance.now() - startMs, progressed));
     };
     /** @type {HarbingerError} */
     let error = new Unanswered("no server answered in time");
@@ -216,9 +224,10 @@ export class Servers {
    * @param {number} server
    * @param {Request} request
    * @param {number} spentMs
+   * @param {(bytes: number) => void} progressed hears of each part of the body
    * @returns {Promise<Arrival | Failure>} never a rejection
    */
-  async #ask(server, { path, posted, isBinary, read, isComplete, signal }, spentMs) {
+  async #ask(server, { path, posted, isBinary, read, isComplete, signal }, spentMs, progressed) {
     const { url } = this.#links[server];
     const sentMs = nowMs();
     try {
@@ -226,7 +235,7 @@ export class Servers {
       this.#links[server].heardMs = performance.now();
       if (!this.#generations.admits(response.headers)) return { server, error: superseded(url), unreachable: true };
       if (response.ok || (read && response.status === 410)) {
-        const content = bounded(response);
+        const content = bounded(response, progressed);
         const bytes = async () => new Uint8Array(await content.arrayBuffer());
         const body = await (read?.(response.status, response.headers, content) ??
           (isBinary ? bytes() : content.json()));
@@ -316,12 +325,16 @@ function jsonOf(response) {
   return bounded(response).json();
 }
 
-/** @param {Response} response */
-function bounded({ body }) {
+/**
+ * @param {Response} response
+ * @param {(bytes: number) => void} [progressed]
+ */
+function bounded({ body }, progressed) {
   let bytes = 0;
   const counter = new TransformStream({
     transform(chunk, controller) {
       bytes += chunk.byteLength;
+      progressed?.(chunk.byteLength);
       if (bytes > LONGEST_REPLY_BYTES) throw new RangeError("the reply is over 64 MB");
       controller.enqueue(chunk);
     },

@@ -3,14 +3,20 @@ package org.harbinger.index.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.harbinger.api.PushedReading;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.TestCluster;
+import org.harbinger.index.admin.ClusterStatus;
 import org.harbinger.index.admin.ClusterStatus.Health;
 import org.harbinger.knownbugs.KnownBug;
 import org.junit.jupiter.api.Test;
@@ -93,11 +99,7 @@ class FeedFilesTest {
             cluster.machine(server).crash();
             cluster.machine(server).disk().wipe();
             cluster.start(server);
-            int seconds = 0;
-            do {
-                cluster.runSeconds(1);
-                assertThat(++seconds).isLessThan(300);
-            } while (cluster.status().health() != Health.HEALTHY);
+            awaitStatus(cluster, status -> status.health() == Health.HEALTHY);
             assertThat(cluster.node(server).feed().lackingChunks()).isZero();
             assertThat(cluster.machine(server).disk().usedBytes()).isGreaterThan(12_000_000);
         }
@@ -178,6 +180,68 @@ class FeedFilesTest {
         assertThat(reader.names()).hasSizeBetween(city.pushed.size() / 2, city.pushed.size() - 1);
     }
 
+    /** The model is the set of acknowledged pushes, which come shuffled. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 12})
+    void theFeedHasEveryAcknowledgedPushWhateverTheDisksDoAndStatusAllows(int seed) {
+        Random random = new Random(seed);
+        TestCluster cluster = TestCluster.withThreeCopies(seed, 4);
+        FeedCity city = withLongIds(cluster);
+
+        for (int step = 0; step < 5; step++) {
+            List<String> servers = cluster.running();
+            servers.forEach(
+                    server -> cluster.machine(server).disk().slow(Duration.ofMillis(1 + random.nextInt(2) * 60)));
+            servers.stream()
+                    .filter(_ -> random.nextInt(3) == 0)
+                    .forEach(server -> cluster.machine(server).disk().setFullFor("feed"));
+            for (int round = random.nextInt(12); round > 0 && pushRound(city, random); ) {
+                round--;
+            }
+            String victim = servers.get(random.nextInt(servers.size()));
+            if (random.nextBoolean()) {
+                cluster.machine(victim).losePower();
+                cluster.start(victim, servers);
+            }
+            servers.forEach(server -> cluster.machine(server).disk().setFull(false));
+            if (random.nextBoolean()) {
+                awaitStatus(cluster, status -> status.health() == Health.HEALTHY);
+                cluster.machine(victim).crash();
+                cluster.machine(victim).disk().wipe();
+                cluster.start(victim, servers);
+            } else {
+                cluster.start("s" + (4 + step), servers);
+                awaitStatus(
+                        cluster,
+                        status -> status.health() == Health.HEALTHY
+                                && status.servers().stream()
+                                                .filter(server -> server.state().equals("up"))
+                                                .count()
+                                        == 5);
+                cluster.await(cluster.admin().drain(victim, true));
+                awaitStatus(
+                        cluster,
+                        status -> status.servers().stream()
+                                .anyMatch(server -> server.name().equals(victim)
+                                        && server.state().equals("drained")));
+                cluster.machine(victim).crash();
+            }
+        }
+
+        awaitStatus(cluster, status -> status.health() == Health.HEALTHY);
+        assertHasAcknowledged(city);
+    }
+
+    private static void awaitStatus(TestCluster cluster, Predicate<ClusterStatus> test) {
+        int seconds = 0;
+        do {
+            cluster.runSeconds(1);
+            assertThat(++seconds)
+                    .as(() -> cluster.status().problems() + " in " + cluster.sim)
+                    .isLessThan(300);
+        } while (!test.test(cluster.status()));
+    }
+
     @Test
     @KnownBug(
             value = "a quiet shard cannot log that its clock has moved: journal/bugs/full-disk-stops-feed.md",
@@ -214,15 +278,23 @@ class FeedFilesTest {
         return city;
     }
 
-    /** Says whether the pushes were acknowledged. */
     private static boolean pushRound(FeedCity city) {
+        return pushRound(city, null);
+    }
+
+    /** Says whether the pushes were acknowledged. They are in order unless there is a {@code shuffle}. */
+    private static boolean pushRound(FeedCity city, Random shuffle) {
         TestCluster cluster = city.cluster;
         cluster.runSeconds(1);
         long nowMillis = cluster.sim.nowMillis();
         List<PushedReading> readings = city.sensors.stream()
                 .flatMap(sensor -> IntStream.range(0, 850)
                         .mapToObj(n -> PushedReading.of(sensor.id(), n % 20, nowMillis - 850 + n)))
-                .toList();
+                .collect(Collectors.toCollection(ArrayList::new));
+        if (shuffle != null) {
+            readings.addAll(List.copyOf(readings.subList(0, 500)));
+            Collections.shuffle(readings, shuffle);
+        }
         CompletableFuture<?> reply = cluster.registry().push(readings, "");
         cluster.sim.runUntil(reply::isDone, Duration.ofMinutes(1));
         if (!reply.isCompletedExceptionally()) {
