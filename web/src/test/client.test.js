@@ -41,6 +41,40 @@ async function cluster(context, behaviours, options = { patienceMs: 30_000, time
   return { client: new HarbingerClient(await Promise.all(urls), options), asked };
 }
 
+test("refuses an option that would be lost on the way, and sends nothing", async (context) => {
+  const { client, asked } = await cluster(context, [good]);
+  /** @type {[string, any][]} */
+  const lost = [
+    ["gte", { sensors: [{ id: "d", gte: NaN, lte: 9 }] }],
+    ["at", { sensors: [{ id: "d", at: new Date(NaN) }] }],
+    ["where", { where: new Map([["zone", "a"]]) }],
+    ["where", { where: new URLSearchParams("zone=a") }],
+    ["zone", { where: { zone: () => "a" } }],
+    ["buffer_m", { intersects: { type: "Point", coordinates: [0, 0] }, buffer_m: NaN }],
+  ];
+  for (const [parameter, options] of lost) {
+    const query = { ...QUERY, ...options };
+    await assert.rejects(client.search(query), { status: 400, parameter });
+    await assert.rejects(async () => client.watch(query).next(), { status: 400, parameter });
+    await assert.rejects(client.tile([0, 0, 0], query), { status: 400, parameter });
+  }
+  const shaped = { ...QUERY, intersects: { type: "Point", coordinates: [0, 0] } };
+  await assert.rejects(client.tile([0, 0, 0], shaped), { status: 400, parameter: "intersects" });
+  assert.deepEqual(asked, []);
+});
+
+test("sends an infinite end of a sensor's range as the farthest number", async (context) => {
+  let posted;
+  const { client } = await cluster(context, [
+    async (response, request) => {
+      posted = await json(request);
+      good(response, request);
+    },
+  ]);
+  await client.search({ ...QUERY, sensors: [{ id: "d", lte: Infinity }] });
+  assert.deepEqual(posted, { sensors: [{ id: "d", lte: Number.MAX_VALUE }] });
+});
+
 test("refuses an earlier generation of a cluster once it has seen a later one, and no other cluster", async (context) => {
   const stated = ["a1.7", "a1.1", "b2.1"];
   const { client, asked } = await cluster(context, [

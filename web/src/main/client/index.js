@@ -90,11 +90,12 @@ export class HarbingerClient {
    * Watches a reliable search: one snapshot, and then changes and statuses, until the loop is left or `signal` aborts.
    * When a server fails it gives a status that is not complete, starts again on another, and reports only the differences.
    * It throws only if no server would take it, as with a bad parameter or a revoked key.
-   * @param {Query} query
+   * @param {Query} asked
    * @param {{signal?: AbortSignal}} [options]
    * @returns {AsyncGenerator<WatchEvent, void>}
    */
-  watch(query, { signal } = {}) {
+  watch(asked, { signal } = {}) {
+    const query = copyOf(asked);
     // Without these, two snapshots could not be compared.
     /** @type {Query["fields"]} */
     const fields = query.fields && [...query.fields, "label", "reason", "reading"];
@@ -103,7 +104,7 @@ export class HarbingerClient {
       fields,
       rejected: query.rejected === "count" ? undefined : query.rejected,
     });
-    return new Watch(this.#servers, this.#delivery, copyOf(query), { path, posted: bodyOf(query), signal }).events();
+    return new Watch(this.#servers, this.#delivery, query, { path, posted: bodyOf(query), signal }).events();
   }
 
   /**
@@ -149,7 +150,9 @@ export class HarbingerClient {
    * @returns {Promise<Uint8Array>}
    */
   async tile(place, query, { signal } = {}) {
-    const path = pathOf(`tiles/${place.join("/")}.mvt`, query);
+    const [inBody] = Object.keys(JSON.parse(bodyOf(query) ?? "{}"));
+    if (inBody) throw new HarbingerError(400, `${inBody} is not a parameter of a tile`, inBody);
+    const path = pathOf(`tiles/${place.join("/")}.mvt`, copyOf(query));
     // A wide tile may take a while, and asking a second server would only double that work.
     return (await this.#servers.get({ path: () => path, waitMs: 1000, isBinary: true, isComplete: () => true, signal }))
       .body;
@@ -181,12 +184,30 @@ export class HarbingerClient {
  */
 function copyOf(query) {
   const nested = Object.entries(query).filter(([, value]) => typeof value === "object");
-  return { ...query, ...JSON.parse(JSON.stringify(Object.fromEntries(nested))) };
+  return { ...query, ...JSON.parse(JSON.stringify(Object.fromEntries(nested), spelt)) };
+}
+
+/**
+ * JSON would turn some values into null or `{}`, which a server takes for an option that was left out. So those are refused, but for an
+ * infinite end of a range, which becomes the farthest number.
+ * @this {Record<string, unknown>}
+ * @param {string} name
+ * @param {unknown} value
+ */
+function spelt(name, value) {
+  const given = this[name];
+  if (given === Infinity || given === -Infinity) return Math.sign(given) * Number.MAX_VALUE;
+  const isLost =
+    (given instanceof Date ? value === null : Number.isNaN(given)) ||
+    ["function", "symbol"].includes(typeof given) ||
+    (value instanceof Object && Symbol.iterator in value && !Array.isArray(value));
+  if (isLost) throw new HarbingerError(400, `${name} cannot be sent as ${String(given)}`, name);
+  return value;
 }
 
 /** @param {Query} query */
 function bodyOf({ sensors, intersects, buffer_m }) {
-  const body = JSON.stringify({ sensors, intersects, buffer_m });
+  const body = JSON.stringify({ sensors, intersects, buffer_m }, spelt);
   return body === "{}" ? undefined : body;
 }
 

@@ -5,7 +5,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One sensor of a search {@link Query#byId by id}, and what is asked about it.
  *
- * @param later null for now
+ * @param range if it is unbounded and there are no {@code ownBounds}, the query's range and own bounds apply
+ * @param later null for the query's time
  */
 public record AskedSensor(
         String id,

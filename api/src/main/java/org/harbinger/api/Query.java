@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param groupBy in {@link Mode#GROUPS}, the attribute whose values are the groups
  * @param atLeast how many matches are enough, in a group or in the whole scope of a count; 0 if no such chance is asked for
  * @param ownBounds the ends of the range that each sensor's attributes give. {@code range} must be open there.
- * @param sensors unless it is empty, the whole scope. Each has its own range and time, and {@code kind} may be {@link #ANY_KIND}.
+ * @param sensors unless it is empty, the whole scope. See {@link #sensorsAsAsked}. {@code kind} may then be {@link #ANY_KIND}.
  */
 public record Query(
         String kind,
@@ -172,6 +172,21 @@ public record Query(
     public Query withSensors(List<AskedSensor> sensors) {
         Refusal.require(!sensors.isEmpty(), "sensors", "must hold at least one sensor");
         return with(draft -> draft.sensors = sensors);
+    }
+
+    /** Its sensors, each with this query's range and own bounds if it has no end of its own, and with this query's time if it has none. */
+    public List<AskedSensor> sensorsAsAsked() {
+        return sensors.stream()
+                .map(sensor -> {
+                    boolean hasEnds =
+                            !sensor.ownBounds().isEmpty() || !sensor.range().equals(Range.UNBOUNDED);
+                    return new AskedSensor(
+                            sensor.id(),
+                            hasEnds ? sensor.range() : range,
+                            hasEnds ? sensor.ownBounds() : ownBounds,
+                            sensor.later() == null ? later : sensor.later());
+                })
+                .toList();
     }
 
     /** For a search by id: the same search of an area, with one of its sensors' range and time. */

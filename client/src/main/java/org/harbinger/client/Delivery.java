@@ -87,7 +87,7 @@ public final class Delivery {
         if (underWay.size() > 1 || !shown.isEmpty() || ticket <= forgottenThroughTicket) {
             long nowNanos = monotonicNanos.getAsLong();
             for (int row = 0; row < rows.size(); row++) {
-                if (rows.hasReading(row) && rows.label(row) != Label.REJECTED) {
+                if (rows.hasReading(row)) {
                     keepRising(ticket, query, rows, row, nowNanos);
                 }
             }

@@ -22,6 +22,7 @@ import org.harbinger.api.Rows;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class DeliveryTest {
     private static final Query QUERY = Query.of("bike-dock", Area.EVERYWHERE, Range.atLeast(5), Mode.RELIABLE);
@@ -50,6 +51,21 @@ class DeliveryTest {
         assertThat(overtaken.rows().reading(0)).isEqualTo(new Reading(later, 2, 0));
         assertThat(overtaken.rows().label(0)).isEqualTo(label);
         assertThat(overtaken.counts()).isEqualTo(overtaken.rows().counts());
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void noRowGoesBackWhateverItsLabelOrThatOfTheRowBefore(Label label) {
+        long slow = delivery.begin();
+        for (long[] ticketAndSeq : new long[][] {{delivery.begin(), 2}, {slow, 1}}) {
+            Answer answer = verified(7, ticketAndSeq[1]);
+            answer.rows().setLabel(0, label);
+
+            assertThat(delivery.deliver(ticketAndSeq[0], QUERY, answer, () -> 0)
+                            .rows()
+                            .seq(0))
+                    .isEqualTo(2);
+        }
     }
 
     @Test

@@ -9,6 +9,7 @@ import org.harbinger.api.Field;
 import org.harbinger.api.Label;
 import org.harbinger.api.Names;
 import org.harbinger.api.Projection;
+import org.harbinger.api.Query;
 import org.harbinger.api.Rows;
 
 /** The binary form of an answer, in both directions. wire/README.md gives the layout. */
@@ -33,8 +34,9 @@ final class BinarySyntax extends FramedSyntax {
 
     private final Projection shown;
 
-    BinarySyntax(Projection shown) {
-        this.shown = shown;
+    BinarySyntax(Query query) {
+        super(query);
+        this.shown = query.projection();
     }
 
     private static int magic(int version) {

@@ -2,6 +2,7 @@ package org.harbinger.wire;
 
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import org.harbinger.api.Label;
 import org.harbinger.api.Projection;
 import org.harbinger.api.Rows;
 import org.harbinger.api.SensorGroup;
@@ -43,7 +44,12 @@ public final class EncodedSizes {
 
     /** With its best row. */
     static int ofGroup(Format format, Projection shown, Rows rows, SensorGroup group) {
-        return GROUP_BYTES + (group.key() == null ? 0 : ofText(group.key())) + ofRow(format, shown, rows, group.best());
+        // The binary forms have a rejected best row as JSON.
+        Format rowFormat =
+                format != Format.GEOJSON && rows.label(group.best()) == Label.REJECTED ? Format.JSON : format;
+        return GROUP_BYTES
+                + (group.key() == null ? 0 : ofText(group.key()))
+                + ofRow(rowFormat, shown, rows, group.best());
     }
 
     /** Of a list of strings. */

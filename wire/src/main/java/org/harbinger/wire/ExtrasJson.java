@@ -1,6 +1,7 @@
 package org.harbinger.wire;
 
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -8,12 +9,18 @@ import java.util.Objects;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Counts;
 import org.harbinger.api.Extras;
+import org.harbinger.api.Field;
+import org.harbinger.api.Label;
 import org.harbinger.api.Probabilities;
+import org.harbinger.api.Query;
 import org.harbinger.api.Rows;
 import org.harbinger.api.SensorGroup;
 import tools.jackson.databind.JsonNode;
 
-/** An answer's {@link Extras} as JSON. The binary forms hold the same text, in which a group's best row has only its id. */
+/**
+ * An answer's {@link Extras} as JSON. The binary forms hold the same text. There a group's best row has only its id, unless it is
+ * rejected: those forms have no room for a rejected row's other members.
+ */
 final class ExtrasJson {
     private ExtrasJson() {}
 
@@ -28,13 +35,22 @@ final class ExtrasJson {
     }
 
     /** Appends them all as one object, a group at a time. */
-    static void object(Bytes out, Answer answer) {
+    static void object(Bytes out, Query query, Answer answer) {
+        Rows rows = answer.rows();
+        JsonRows writer =
+                new JsonRows(false, query.withProjection(query.projection().withFields(Field.LABEL)));
         out.append("{\"groups\":[");
         String comma = "";
         for (SensorGroup group : answer.extras().groups()) {
             StringBuilder json = new StringBuilder(comma);
             openGroup(json, group, answer.complete(), "distance_m");
-            out.append(json + "{\"id\":" + quoted(answer.rows().id(group.best())) + "}}");
+            out.append(json.toString());
+            if (rows.label(group.best()) == Label.REJECTED) {
+                writer.whole(out, rows, group.best(), 0);
+            } else {
+                out.append("{\"id\":" + quoted(rows.id(group.best())) + "}");
+            }
+            out.append("}");
             comma = ",";
         }
         out.append("]" + members(answer.extras()) + "}");
@@ -69,29 +85,29 @@ final class ExtrasJson {
                         .toPlainString();
     }
 
-    /** Reads what {@link #object} wrote, for an answer that has these rows. */
-    static Extras read(byte[] object, Rows rows) {
-        JsonNode members = Json.MAPPER.readTree(object);
-        Extras extras = Extras.NONE;
-        for (Map.Entry<String, JsonNode> member : members.properties()) {
-            extras = with(extras, member.getKey(), member.getValue());
-        }
-        if (members.required("groups").isEmpty()) {
-            return extras;
-        }
+    /** Adds what {@link #object} wrote to an answer, and completes its groups' rejected rows. */
+    static Answer read(byte[] object, Answer answer) throws MalformedAnswerException {
+        Answer written = JsonAnswerReader.readExtras(object);
+        Rows rows = answer.rows();
+        Rows best = written.rows();
         Map<String, Integer> rowsById = new HashMap<>();
-        for (int row = 0; row < rows.size(); row++) {
+        for (int row = 0; best.size() > 0 && row < rows.size(); row++) {
             rowsById.put(rows.id(row), row);
         }
-        return extras.withGroups(members.required("groups")
-                .valueStream()
-                .map(group -> group(
-                        group,
-                        Objects.checkIndex(
-                                rowsById.getOrDefault(
-                                        group.required("best").required("id").stringValue(), -1),
-                                rows.size())))
-                .toList());
+        List<SensorGroup> groups = new ArrayList<>(best.size());
+        for (SensorGroup group : written.extras().groups()) {
+            int from = group.best();
+            int row = Objects.checkIndex(rowsById.getOrDefault(best.id(from), -1), rows.size());
+            // A server of 0.5.0 sends only the id here, and then the row keeps any place that it has.
+            if (rows.label(row) == Label.REJECTED && best.label(from) == Label.REJECTED) {
+                rows.setPlace(row, best.lat(from), best.lon(from), best.distanceMeters(from));
+                rows.setReading(row, best.value(from), best.seq(from), best.takenAtMillis(from));
+                rows.setAgeSeconds(row, best.ageSeconds(from));
+                rows.setTexts(row, best.nameUtf8(from), best.attributes(from));
+            }
+            groups.add(group.with(group.counts(), row));
+        }
+        return answer.withExtras(written.extras().withGroups(groups));
     }
 
     /** Adds one member of an answer, unless it is none of those that {@link #members} writes. */

@@ -19,10 +19,12 @@ import org.harbinger.api.Field;
 import org.harbinger.api.Label;
 import org.harbinger.api.Names;
 import org.harbinger.api.Projection;
+import org.harbinger.api.Query;
 import org.harbinger.api.Reason;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Rows;
 import org.harbinger.api.ValueEstimate;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
 /** What the two binary forms share: a row's flags, the summary that follows the rows, and the checksum. */
@@ -43,6 +45,12 @@ abstract class FramedSyntax implements AnswerSyntax {
     private static final int HAS_FORECAST_FOR = 2;
 
     private final CRC32C sentChecksum = new CRC32C();
+    private final @Nullable Query query;
+
+    /** @param query null if it only decodes */
+    FramedSyntax(@Nullable Query query) {
+        this.query = query;
+    }
 
     /** Clients of 0.4.0 take an answer with a later reason for damaged, so a sleeper has the number of {@code not-waited}. */
     static int reasonBits(Reason reason) {
@@ -113,7 +121,7 @@ abstract class FramedSyntax implements AnswerSyntax {
         }
         // They come last, where a reader of 0.4.0 passes over them.
         if (!answer.extras().isEmpty()) {
-            ExtrasJson.object(out, answer);
+            ExtrasJson.object(out, Objects.requireNonNull(query), answer);
         }
         // The tail may be encoded again, and a running checksum cannot be wound back. So the last piece has its own.
         out.reserve(2 * Integer.BYTES);
@@ -149,8 +157,13 @@ abstract class FramedSyntax implements AnswerSyntax {
     }
 
     static void getExtras(ByteBuffer in, Projection shown, Rows rows, int row) {
-        if (shown.placesRejected() && rows.label(row) == Label.REJECTED) {
-            rows.setPlace(row, getIf(shown.has(Field.LAT), in), getIf(shown.has(Field.LON), in), Double.NaN);
+        if (rows.label(row) == Label.REJECTED) {
+            boolean placed = shown.placesRejected();
+            rows.setPlace(
+                    row,
+                    getIf(placed && shown.has(Field.LAT), in),
+                    getIf(placed && shown.has(Field.LON), in),
+                    Double.NaN);
         }
         if (shown.hasEstimates()) {
             ValueEstimate estimate = new ValueEstimate(
@@ -199,9 +212,7 @@ abstract class FramedSyntax implements AnswerSyntax {
             if (in.hasRemaining()) {
                 answer = answer.countedUntil(AnswerDecoder.verifiedUntilNanos(sentNanos, in.getInt()));
             }
-            return in.hasRemaining()
-                    ? answer.withExtras(ExtrasJson.read(Arrays.copyOfRange(bytes, in.position(), end), answer.rows()))
-                    : answer;
+            return in.hasRemaining() ? ExtrasJson.read(Arrays.copyOfRange(bytes, in.position(), end), answer) : answer;
         } catch (BufferUnderflowException
                 | IndexOutOfBoundsException
                 | IllegalArgumentException

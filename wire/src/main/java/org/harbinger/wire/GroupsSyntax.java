@@ -69,8 +69,7 @@ final class GroupsSyntax implements AnswerSyntax {
         }
         ExtrasJson.openGroup(json, group, answer.complete(), distanceName);
         out.append(json.toString());
-        writer.candidates(out, answer.rows(), new int[] {group.best()}, 0, 1, Integer.MAX_VALUE, arrivedNanos);
-        out.resize(out.size() - 1); // The row's comma.
+        writer.whole(out, answer.rows(), group.best(), arrivedNanos);
         out.append(geo ? "}}" : "}");
     }
 }

@@ -75,6 +75,11 @@ final class JsonAnswerReader {
         return read(bytes, length, 0, JsonAnswerReader::change);
     }
 
+    /** Reads what {@link ExtrasJson#object} wrote, as an answer that has only its extras and its groups' best rows. */
+    static Answer readExtras(byte[] bytes) throws MalformedAnswerException {
+        return read(bytes, bytes.length, 0, JsonAnswerReader::extras);
+    }
+
     private interface Document<T> {
         T read(JsonAnswerReader reader) throws MalformedAnswerException;
     }
@@ -111,6 +116,16 @@ final class JsonAnswerReader {
         }
         requireEnd();
         return new WatchEvent.Change(rows, required(left, "left"));
+    }
+
+    private Answer extras() throws MalformedAnswerException {
+        Extras extras = Extras.NONE;
+        in.nextToken();
+        for (String name = nextMember(); name != null; name = nextMember()) {
+            extras = name.equals("groups") ? extras.withGroups(groups()) : ExtrasJson.with(extras, name, tree());
+        }
+        requireEnd();
+        return new Answer(Counts.NONE, 0, rows, true, List.of(), null, 0).withExtras(extras);
     }
 
     private Answer answer(boolean listsRows) throws MalformedAnswerException {

@@ -82,6 +82,12 @@ final class JsonRows {
         deflater = block == null ? null : new RowDeflater(block, usual);
     }
 
+    /** Writes one row with all that a candidate has, whatever its label, and with no comma after it. */
+    void whole(Bytes out, Rows rows, int row, long arrivedNanos) {
+        candidates(out, rows, new int[] {row}, 0, 1, Integer.MAX_VALUE, arrivedNanos);
+        out.resize(out.size() - 1);
+    }
+
     /** See {@link AnswerSyntax#rejected}. */
     int rejected(Bytes out, Rows rows, int[] order, int from, int to, int untilBytes) {
         if (shows(Field.PROBABILITY) && !shows(ESTIMATE_BITS | Projection.REJECTED_PLACES) && arePlain(rows)) {

@@ -8,8 +8,10 @@ import org.harbinger.api.Label;
 import org.harbinger.api.Names;
 import org.harbinger.api.Probabilities;
 import org.harbinger.api.Projection;
+import org.harbinger.api.Query;
 import org.harbinger.api.Reason;
 import org.harbinger.api.Rows;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The packed form of an answer, in both directions. It has only the fields asked for, as exactly as JSON does. Places
@@ -31,15 +33,17 @@ final class PackedSyntax extends FramedSyntax {
     private final long baseLon;
     private final long baseMillis;
 
-    PackedSyntax(Projection shown, Answer answer) {
+    PackedSyntax(Query query, Answer answer) {
         this(
-                shown,
+                query,
+                query.projection(),
                 answer.rows().size() == 0 ? 0 : billionths(answer.rows().lat(0)),
                 answer.rows().size() == 0 ? 0 : billionths(answer.rows().lon(0)),
                 answer.sentAtMillis());
     }
 
-    private PackedSyntax(Projection shown, long baseLat, long baseLon, long baseMillis) {
+    private PackedSyntax(@Nullable Query query, Projection shown, long baseLat, long baseLon, long baseMillis) {
+        super(query);
         this.shown = shown;
         this.baseLat = baseLat;
         this.baseLon = baseLon;
@@ -144,7 +148,7 @@ final class PackedSyntax extends FramedSyntax {
     static Answer decode(byte[] bytes, int length, long sentNanos) throws MalformedAnswerException {
         return decode(bytes, length, MAGIC, sentNanos, in -> {
             PackedSyntax syntax =
-                    new PackedSyntax(new Projection(in.getInt(), true), in.getLong(), in.getLong(), in.getLong());
+                    new PackedSyntax(null, new Projection(in.getInt(), true), in.getLong(), in.getLong(), in.getLong());
             int rowCount = readCount(in, MIN_ROW_BYTES);
             Rows rows = new Rows(rowCount);
             for (int i = 0; i < rowCount; i++) {

@@ -89,7 +89,7 @@ public final class SearchBody {
 
     /** The body of any search: its shape, or its {@link SensorsBody}, or nothing. */
     public static byte[] of(Query query) {
-        return query.sensors().isEmpty() ? of(query.area()) : SensorsBody.of(query.sensors());
+        return query.sensors().isEmpty() ? of(query.area()) : SensorsBody.of(query.sensorsAsAsked());
     }
 
     private static byte[] write(DrawnArea area) {

@@ -21,6 +21,9 @@ public final class EnoughMatches {
     /** With more variance than this, a smooth curve is within a percentage point of the exact sum, and far quicker. */
     private static final double MOST_EXACT_VARIANCE = 100;
 
+    /** Unknown sensors could hardly change a figure if, with all of them matching, it would stay under its double plus this. */
+    private static final double SLIGHT = 0.001;
+
     private static final double NEGLIGIBLE = 1e-9;
     private static final double LEAST_DOUBT = 1e-4;
 
@@ -49,8 +52,8 @@ public final class EnoughMatches {
     }
 
     /**
-     * A sensor of which nothing is known counts as no match. But if enough matches are unlikely without such sensors, and would be likely
-     * or at all possible only with them, the result is NaN. So a lack of knowledge never reads as a "no".
+     * A sensor of which nothing is known counts as no match, which can only understate the chance. A figure under 0.5 reads as a "no", so
+     * it is given only if such sensors could hardly change it. Otherwise the result is NaN.
      *
      * @param disturbance from 0 in calm to 1, as the forecaster gives it
      */
@@ -61,7 +64,8 @@ public final class EnoughMatches {
         float known = ofKnown(atLeast, disturbance);
         boolean inDoubt = unknown > 0
                 && known < 0.5
-                && (unknown >= atLeast || ofKnown(atLeast - (int) unknown, disturbance) >= 0.5);
+                && (unknown >= atLeast
+                        || ofKnown(atLeast - (int) unknown, disturbance) >= Math.min(0.5, 2 * known + SLIGHT));
         return inDoubt ? Float.NaN : known;
     }
 

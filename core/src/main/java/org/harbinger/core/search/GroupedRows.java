@@ -51,7 +51,7 @@ public record GroupedRows(List<SensorGroup> groups, Rows best) {
         for (int i = 0; i < members.size(); i++) {
             int row = members.getInt(i);
             float probability = all.probability(row);
-            enough.add(probability, 1);
+            enough.add(all.trustedChance(row), 1);
             expected += probability > 0 ? probability : 0;
             byLabel[all.labelOrdinal(row)]++;
             best = i > 0 && isSurer(all, row, best) ? row : best;

@@ -40,7 +40,13 @@ class EnoughMatchesTest {
     void neverSaysUnlikelyWhereUnknownSensorsCouldMakeItLikely() {
         assertThat(of(0.01, 0.01, Double.NaN).probability(1, 0)).isNaN();
         assertThat(of(0.9, 0.01, 0.01, Double.NaN).probability(2, 0)).isNaN();
-        assertThat(of(0.01, 0.01, 0.01, Double.NaN).probability(2, 0)).isBetween(0.0001f, 0.001f);
+    }
+
+    @Test
+    void norWhereTheyCouldMakeItFarLikelier() {
+        assertThat(of(0.4, 0.0001, Double.NaN).probability(2, 0)).isNaN();
+        assertThat(of(0.01, 0.01, 0.01, Double.NaN).probability(2, 0)).isNaN();
+        assertThat(of(0.01, 0.01, 0.01, Double.NaN).probability(3, 0)).isEqualTo(0.0001f);
     }
 
     @Test

@@ -18,7 +18,7 @@ final class ChanceBins {
 
     private static final int LEAST_BITS = Float.floatToRawIntBits(0x1p-14f) >> BIN_SHIFT;
     private static final int A_SIDE = (Float.floatToRawIntBits(0.5f) >> BIN_SHIFT) - LEAST_BITS + 1;
-    /** It comes last, and holds the sensors with no evidence. */
+    /** It comes last, and holds the sensors with no forecast that can be trusted. */
     private static final int UNKNOWN = 2 * A_SIDE;
 
     private final int[] sensors = new int[UNKNOWN + 1];
@@ -38,7 +38,7 @@ final class ChanceBins {
         double doubt = 0;
         double disturbed = 0;
         for (int i = 0; i < scope.size(); i++) {
-            float chance = scope.probabilities()[i];
+            float chance = scope.trustedChance(i);
             bins.sensors[binOf(chance)] += chance == 0 ? 0 : 1;
             if (chance > 0) {
                 bins.sums[binOf(chance)] += chance;
@@ -63,7 +63,7 @@ final class ChanceBins {
             }
         }
         for (int row = 0; row < scope.surplus().size(); row++) {
-            bins.remove(scope.surplus().probability(row));
+            bins.remove(scope.surplus().trustedChance(row));
         }
         EnoughMatches enough = new EnoughMatches();
         for (int bin = 0; bin < UNKNOWN; bin++) {

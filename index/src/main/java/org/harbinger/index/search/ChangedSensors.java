@@ -2,16 +2,20 @@ package org.harbinger.index.search;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
+import org.harbinger.api.Attributes;
 import org.harbinger.api.Query;
 import org.harbinger.api.Rows;
 import org.harbinger.core.geo.Shape;
+import org.harbinger.core.search.QueryRules;
 import org.harbinger.core.search.Scope;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.shard.LocationEpochs;
 
 /**
  * The sensors of a later page that have taken a new slot since the first, by a change of attributes or a small move. Each is labelled
- * from its new slot, where its readings go, and listed with the place and attributes that put it in scope.
+ * from its new slot, where its readings go, and listed with the place and attributes that put it in scope. But if its own bound
+ * has changed, its row has the new attributes, since those are what its label goes by.
  *
  * @param listedSlots the slot that the listing found, by index in the scope
  */
@@ -43,7 +47,8 @@ record ChangedSensors(Map<Integer, Integer> listedSlots) {
             if (index != null
                     && area.contains(table.lat(slot), table.lon(slot))
                     && LocationEpochs.samePlaceAs(table.lat(slots[index]), table.lon(slots[index]))
-                            .contains(table.lat(slot), table.lon(slot))) {
+                            .contains(table.lat(slot), table.lon(slot))
+                    && (hasSameRange(query, table, slots[index], slot) || passesFilters(query, table, slot))) {
                 listedSlots.put(index, slots[index]);
                 slots[index] = slot;
             }
@@ -51,11 +56,21 @@ record ChangedSensors(Map<Integer, Integer> listedSlots) {
         return new ChangedSensors(listedSlots);
     }
 
+    private static boolean hasSameRange(Query query, SensorTable table, int slot, int other) {
+        return Objects.equals(QueryRules.rangeOf(query, table, slot), QueryRules.rangeOf(query, table, other));
+    }
+
+    private static boolean passesFilters(Query query, SensorTable table, int slot) {
+        Attributes attributes = table.attributes(slot);
+        return attributes.entrySet().containsAll(query.where().entrySet())
+                && query.whereIn().admit(attributes);
+    }
+
     /** For the rows of that scope, in its order. The next page's position comes from their places. */
-    void showAsListed(Rows rows, SensorTable table, Query query) {
+    void showAsListed(Rows rows, Scope scope, SensorTable table, Query query) {
         listedSlots.forEach((row, slot) -> {
             rows.setPlace(row, table.lat(slot), table.lon(slot), rows.distanceMeters(row));
-            if (query.projection().hasTexts()) {
+            if (query.projection().hasTexts() && hasSameRange(query, table, slot, scope.slots()[row])) {
                 rows.setTexts(row, table.nameUtf8(slot), table.attributes(slot));
             }
         });

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.harbinger.api.Area;
 import org.harbinger.api.AskedSensor;
@@ -27,6 +28,7 @@ import org.harbinger.index.directory.wire.Home;
 import org.harbinger.index.metadata.ClosedParts;
 import org.harbinger.index.metadata.ShardRange;
 import org.harbinger.index.metadata.Topology;
+import org.harbinger.runtime.Cancellable;
 import org.jspecify.annotations.Nullable;
 
 /** One search by id, from its ids to its answer. See {@link IdSearches}. Confined to the query's loop. */
@@ -34,8 +36,26 @@ final class IdSearch {
     /** Longer than an election in the directory. */
     private static final long LOOK_UP_NANOS = 3_000_000_000L;
 
-    /** Each look after the first follows the sensors that moved during the last. */
+    /** A look-up may be waiting for a silent leader that has been replaced since. So after this long another is begun beside it. */
+    private static final long LOOK_UP_AGAIN_NANOS = 700_000_000;
+
+    /** Each look after the first asks only for the sensors that have not been found, which may have moved during the last. */
     private static final int MOST_LOOKS = 8;
+
+    /** A row that has been found is kept for so long. After that its label may be out of date, and the next look asks for it again. */
+    private static final long ROW_LIFE_NANOS = 1_000_000_000;
+
+    /** A sensor's row among those of one look. */
+    private record Found(Rows rows, int row, boolean isCurrent, long atNanos) {
+        /** A moving sensor may have two rows: a current shard's wins, and then the one that is not frozen, which has its reading. */
+        Found orBetter(Found other) {
+            return other.merit() > merit() ? other : this;
+        }
+
+        private long merit() {
+            return isCurrent ? rows.seq(row) : -1;
+        }
+    }
 
     /** The sensors that one shard is asked about in one part. */
     private record Batch(
@@ -56,7 +76,12 @@ final class IdSearch {
     /** The ids whose places come from memory, and not from the directory during this search. */
     private final Set<String> unconfirmed = new HashSet<>();
 
+    private final Map<String, Found> found = new HashMap<>();
+    /** The ids that the last look did not find, though every shard that it asked was current. */
+    private final Set<String> missed = new HashSet<>();
+
     private int looks;
+    private long lookedNanos;
 
     IdSearch(
             Coordinator coordinator,
@@ -103,32 +128,67 @@ final class IdSearch {
             return;
         }
         long mostNanos = Math.min(LOOK_UP_NANOS, execution.timeoutLeftNanos());
+        CompletableFuture<List<Whereabouts>> first = new CompletableFuture<>();
+        askDirectory(ids, mostNanos, first);
         execution.await(
-                directory.whereabouts(ids, mostNanos).whenCompleteAsync((_, _) -> {}, execution.loop()),
-                found -> execution.inNextTurn(
+                first,
+                told -> execution.inNextTurn(
                         _ -> {
                             for (int i = 0; i < ids.size(); i++) {
-                                note(ids.get(i), found.get(i));
+                                note(ids.get(i), told.get(i));
                             }
                             lookUp(List.of());
                         },
-                        found));
+                        told));
     }
 
-    private void note(String id, Whereabouts found) {
-        List<Home> homes = found.homes().stream().filter(this::isOfKindAsked).toList();
-        places.put(
-                id,
-                new Whereabouts(
-                        homes,
-                        found.mayBeAbsent() || homes.size() < found.homes().size(),
-                        found.inDoubt()));
+    /** The first look-up to end completes {@code first}, on the query's loop. All end by the same deadline. */
+    private void askDirectory(List<String> ids, long mostNanos, CompletableFuture<List<Whereabouts>> first) {
+        var _ = directory
+                .whereabouts(ids, mostNanos)
+                .whenCompleteAsync(
+                        (told, failure) -> {
+                            if (failure == null) {
+                                first.complete(told);
+                            } else {
+                                first.completeExceptionally(failure);
+                            }
+                        },
+                        execution.loop());
+        if (mostNanos > LOOK_UP_AGAIN_NANOS) {
+            Cancellable again = execution.loop().schedule(LOOK_UP_AGAIN_NANOS, () -> {
+                if (!execution.job().isClosed()) {
+                    askDirectory(ids, mostNanos - LOOK_UP_AGAIN_NANOS, first);
+                }
+            });
+            var _ = first.whenComplete((_, _) -> again.cancel());
+        }
+    }
+
+    /**
+     * A sensor that is being registered or removed is absent only if the directory says the same of it before and after a look that
+     * missed it. Otherwise its registration may have been acknowledged, and it may have moved since.
+     */
+    private void note(String id, Whereabouts told) {
+        List<Home> homes = told.homes().stream().filter(this::isOfKindAsked).toList();
+        Whereabouts place = new Whereabouts(
+                homes, told.mayBeAbsent() || homes.size() < told.homes().size(), told.inDoubt());
+        boolean isAbsent = place.mayBeAbsent()
+                && missed.contains(id)
+                && place.equals(places.get(id))
+                && homes.stream().allMatch(this::canAsk);
+        places.put(id, isAbsent ? new Whereabouts(List.of(), true, place.inDoubt()) : place);
         unconfirmed.remove(id);
-        if (found.homes().size() == 1 && !found.inDoubt()) {
-            remembered.put(id, found.homes().getFirst());
+        if (told.homes().size() == 1 && !told.inDoubt()) {
+            remembered.put(id, told.homes().getFirst());
         } else {
             remembered.invalidate(id);
         }
+    }
+
+    /** This server may not have heard of a new kind yet. Its sensors are then not found, and the answer says so. */
+    private boolean canAsk(Home home) {
+        return !topology.shardsOf(home.getKind()).isEmpty();
     }
 
     private Whereabouts placeOf(String id) {
@@ -136,12 +196,18 @@ final class IdSearch {
     }
 
     private void look(Consumer<List<ShardPart>> then) {
+        long nowNanos = execution.nowWithSuspendsNanos();
+        found.values().removeIf(row -> !row.isCurrent() || nowNanos - row.atNanos() > ROW_LIFE_NANOS);
+        execution.holdRows(found.values().stream()
+                .map(Found::rows)
+                .distinct()
+                .mapToLong(Rows::heapBytes)
+                .sum());
+        lookedNanos = nowNanos;
         Map<Batch, List<Placed>> batches = new LinkedHashMap<>();
         for (AskedSensor sensor : query.sensors()) {
             for (Home home : placeOf(sensor.id()).homes()) {
-                // This server may not have heard of a new kind yet. Its sensors are then not found, and the answer says
-                // so.
-                if (!topology.shardsOf(home.getKind()).isEmpty()) {
+                if (canAsk(home) && !found.containsKey(sensor.id())) {
                     Batch batch = new Batch(
                             topology.shardAt(home.getKind(), home.getCell()),
                             sensor.range(),
@@ -151,8 +217,11 @@ final class IdSearch {
                 }
             }
         }
-        batches.keySet().stream()
-                .map(batch -> batch.shard().kind())
+        query.sensors().stream()
+                .flatMap(sensor -> placeOf(sensor.id()).homes().stream())
+                .filter(this::canAsk)
+                .map(Home::getKind)
+                .distinct()
                 .min(Comparator.comparingInt(topology::maxAgeSeconds))
                 .ifPresent(execution::goByKind);
         Round round = new Round(execution, then);
@@ -174,8 +243,12 @@ final class IdSearch {
 
     private void judge(List<ShardPart> all) {
         Parts parts = new Parts(all);
-        Rows rows = parts.rows();
-        Map<String, Integer> found = bestCopies(all, rows);
+        for (ShardPart part : all) {
+            boolean isCurrent = part.standing() == ShardPart.Standing.CURRENT;
+            for (int row = 0; row < part.rows().size(); row++) {
+                found.merge(part.rows().id(row), new Found(part.rows(), row, isCurrent, lookedNanos), Found::orBetter);
+            }
+        }
         List<String> lost = new ArrayList<>();
         List<String> unknown = new ArrayList<>();
         boolean complete = parts.complete() && !new ClosedParts(topology).mayLackSensors();
@@ -185,12 +258,10 @@ final class IdSearch {
             if (found.containsKey(sensor.id()) || place.inDoubt()) {
                 continue;
             }
-            if (place.homes().isEmpty() || (place.mayBeAbsent() && parts.complete())) {
-                unknown.add(sensor.id());
-            } else {
-                lost.add(sensor.id());
-            }
+            (place.homes().isEmpty() ? unknown : lost).add(sensor.id());
         }
+        missed.clear();
+        missed.addAll(parts.complete() ? lost : List.of());
         // While a shard is missing, only a remembered place is worth asking about again.
         List<String> again = parts.complete()
                 ? lost
@@ -200,11 +271,11 @@ final class IdSearch {
             return;
         }
         complete &= lost.isEmpty();
-        Rows listed = rows.select(query.sensors().stream()
+        Rows listed = new Rows(found.size());
+        query.sensors().stream()
                 .map(sensor -> found.get(sensor.id()))
                 .filter(Objects::nonNull)
-                .mapToInt(Integer::intValue)
-                .toArray());
+                .forEach(one -> listed.add(one.rows(), one.row()));
         execution.finish(coordinator
                 .answer(
                         listed.counts(),
@@ -214,19 +285,5 @@ final class IdSearch {
                         complete ? List.of() : Coordinator.allOf(Area.EVERYWHERE),
                         null)
                 .withExtras(Extras.NONE.withUnknown(unknown)));
-    }
-
-    /** The row of each id. A moving sensor may have two: a current shard's wins, and then the one that is not frozen, which has its reading. */
-    private static Map<String, Integer> bestCopies(List<ShardPart> parts, Rows rows) {
-        long[] merit = new long[rows.size()];
-        Map<String, Integer> best = new HashMap<>();
-        int row = 0;
-        for (ShardPart part : parts) {
-            for (int end = row + part.rows().size(); row < end; row++) {
-                merit[row] = part.standing() == ShardPart.Standing.CURRENT ? rows.seq(row) : -1;
-                best.merge(rows.id(row), row, (one, other) -> merit[other] > merit[one] ? other : one);
-            }
-        }
-        return best;
     }
 }

@@ -61,7 +61,7 @@ public final class IdSearches {
             if (metadata.directoryGroups().isEmpty()) {
                 throw new Refusal(Refusal.Code.UNAVAILABLE, "this server has yet to hear of its cluster");
             }
-            TimedQuery timed = TimedQuery.ofSensors(query, coordinator.clock());
+            TimedQuery timed = TimedQuery.ofSensors(query.withSensors(query.sensorsAsAsked()), coordinator.clock());
             FairQueue queue = coordinator.queueOf(loop);
             FairQueue.Job job = queue.admit(app, query.sensors().size() > FEW_SENSORS);
             if (job == null) {

@@ -11,13 +11,11 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.harbinger.api.Answer;
-import org.harbinger.api.Area;
 import org.harbinger.api.Query;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Rows;
 import org.harbinger.core.table.RecentWrites;
 import org.harbinger.index.calls.Futures;
-import org.harbinger.index.metadata.ClosedParts;
 import org.harbinger.index.metadata.ShardRange;
 import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.search.wire.Trail;
@@ -136,7 +134,6 @@ public final class IncrementalSearch {
         private final Topology topology;
         private final QueryExecution execution;
         private List<ShardRange> ranges = List.of();
-        private List<Area.Box> closed = List.of();
         private boolean isWhole;
         private long @Nullable [] entries;
         private Map<Long, Followed> followed = Map.of();
@@ -163,8 +160,7 @@ public final class IncrementalSearch {
             ranges = usable != null && written != null && usable.topology.version() == topology.version()
                     ? usable.ranges
                     : QueryShards.rangesOf(query, topology);
-            closed = new ClosedParts(topology).missingFrom(query.kind(), query.area());
-            if (usable != null && written != null && usable.ranges.equals(ranges) && closed.isEmpty()) {
+            if (usable != null && written != null && usable.ranges.equals(ranges) && !execution.mayLackSensors()) {
                 fetchWritten(written);
             } else {
                 fetchWhole();
@@ -192,20 +188,19 @@ public final class IncrementalSearch {
             ScopeSnapshot.take(execution, query, topology, ranges, mostRows, scope -> {
                 // While two shards hold a sensor that is moving, a write to either copy could pass for one to the
                 // other.
-                entries = scope.complete() && scope.repeats().isEmpty() && closed.isEmpty()
+                entries = scope.complete() && scope.repeats().isEmpty()
                         ? entriesOf(scope.parts().all())
                         : null;
                 lastParts = scope.parts().all();
                 Rows rows = Listing.withoutRepeats(
                         scope.parts().takeRows(), scope.repeats(), new TreeSet<>(scope.staleCopies()));
-                Answer found = coordinator.answer(
+                execution.finish(coordinator.answer(
                         scope.counts(),
                         scope.expectedMatches(),
                         rows,
                         scope.complete(),
                         scope.missing(query.area()),
-                        null);
-                execution.finish(closed.isEmpty() ? found : Coordinator.lacking(found, closed, query));
+                        null));
             });
         }
 

@@ -29,10 +29,7 @@ final class TileGrids {
     /** A tile on so few shards is quickly made, and there are too many such tiles to keep. */
     private static final int MOST_UNSHARED_SHARDS = 2;
 
-    /** The work waits in its app's line, so no other app may depend on it. A forced recovery ends the epoch. */
-    private record Key(String app, Query query, long epoch) {}
-
-    private final SingleFlightCache<Key, Answer> shared;
+    private final SingleFlightCache<SharedCount, Answer> shared;
 
     TileGrids(Clock clock, long mostBytes) {
         shared = new SingleFlightCache<>(
@@ -46,14 +43,19 @@ final class TileGrids {
 
     /** {@code start} runs a count as any other query. */
     CompletableFuture<Answer> get(
-            Query query, String app, Topology metadata, Loop loop, Function<Query, CompletableFuture<Answer>> start) {
+            Query query,
+            String app,
+            Topology metadata,
+            long closedVersion,
+            Loop loop,
+            Function<Query, CompletableFuture<Answer>> start) {
         Query source = query.withArea(QueryShards.sourceArea(query));
-        CompletableFuture<Answer> count = QueryShards.rangesOf(query, metadata).size() <= MOST_UNSHARED_SHARDS
-                ? Coordinator.changed(start.apply(query), TileGrids::whole)
-                : shared.get(
-                        new Key(app, source, metadata.epoch()),
-                        loop,
-                        () -> Coordinator.changed(start.apply(source), TileGrids::whole));
+        SharedCount key = SharedCount.of(app, source, metadata, closedVersion);
+        // What the wider area lacks may lie outside the tile.
+        CompletableFuture<Answer> count =
+                !key.closed().isEmpty() || QueryShards.rangesOf(query, metadata).size() <= MOST_UNSHARED_SHARDS
+                        ? Coordinator.changed(start.apply(query), TileGrids::whole)
+                        : shared.get(key, loop, () -> Coordinator.changed(start.apply(source), TileGrids::whole));
         return Coordinator.changed(count, found -> cut(found, QueryShards.tileOf(query)));
     }
 

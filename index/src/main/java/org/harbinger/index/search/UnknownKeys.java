@@ -24,8 +24,8 @@ final class UnknownKeys {
         this.keys = keys;
     }
 
-    /** On a shard. Nearly always the first sensor has them all. */
-    static void describe(Scope scope, SensorTable table, Query query, Remarks.Builder remarks) {
+    /** On a shard. It says whether the scope has them all, as its first sensor nearly always does. */
+    static boolean describe(Scope scope, SensorTable table, Query query, Remarks.Builder remarks) {
         List<String> keys = query.attributeKeys();
         BitSet seen = new BitSet();
         for (int key = 0; key < keys.size(); key++) {
@@ -35,6 +35,7 @@ final class UnknownKeys {
             }
         }
         remarks.setHasSensors(scope.size() > 0).setKeysSeen(ByteString.copyFrom(seen.toByteArray()));
+        return seen.cardinality() == keys.size();
     }
 
     void add(ShardPart part) {

@@ -5,10 +5,13 @@ import static org.harbinger.index.TestCluster.KIND;
 import static org.harbinger.index.TestCluster.everything;
 import static org.harbinger.index.TestCluster.ids;
 
+import com.google.protobuf.ByteString;
+import java.lang.reflect.RecordComponent;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -19,15 +22,19 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Area;
+import org.harbinger.api.Attributes;
 import org.harbinger.api.Counts;
 import org.harbinger.api.DrawnArea;
 import org.harbinger.api.Field;
+import org.harbinger.api.Kind;
 import org.harbinger.api.Label;
 import org.harbinger.api.Mode;
 import org.harbinger.api.Projection;
@@ -37,7 +44,11 @@ import org.harbinger.api.Range;
 import org.harbinger.api.Reason;
 import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
+import org.harbinger.api.SensorGroup;
+import org.harbinger.core.forecast.model.Fitter;
+import org.harbinger.core.forecast.model.History;
 import org.harbinger.index.TestCluster;
+import org.harbinger.index.directory.Registry.ModelUpload;
 import org.harbinger.protocol.Radio;
 
 /**
@@ -45,7 +56,7 @@ import org.harbinger.protocol.Radio;
  * before and after each query, and the query is judged only if nothing that it depends on has changed between.
  */
 class BruteForceTest {
-    private static final int SENSORS = 240;
+    static final int SENSORS = 240;
     private static final int QUERIES = 150;
 
     /** {@code trusted} is whether its forecast may be gone by, and {@code spent} whether a budget forbids a read. */
@@ -60,6 +71,11 @@ class BruteForceTest {
     private List<Sensor> sensors;
     /** It has a replica of every shard. Another's forecasts may have been made a moment apart, and differ a little. */
     private String server;
+
+    /** While it is, no answer is complete. */
+    private boolean isRestoring;
+
+    private Fitter fitter;
 
     @Property(seed = "27", tries = 4, shrinking = ShrinkingMode.OFF)
     void topCountsAndListingsAgreeWithAPlainScan(@ForAll long seed) {
@@ -92,6 +108,60 @@ class BruteForceTest {
     @Example
     void soDoesTopWhenTheLeaderOfSpentSensorsCannotBeReached() {
         judgeAll(50_313, this::troubledTop);
+    }
+
+    @Example
+    void everyOptionOfAQueryIsDrawn() {
+        assertThat(Stream.concat(DrawnOptions.DRAWN_ELSEWHERE.stream(), DrawnOptions.BY_NAME.keySet().stream()))
+                .containsExactlyInAnyOrderElementsOf(Arrays.stream(Query.class.getRecordComponents())
+                        .map(RecordComponent::getName)
+                        .toList());
+    }
+
+    @Property(seed = "31", tries = 4, shrinking = ShrinkingMode.OFF)
+    void soDoesEveryModeWithEveryOptionBesideBrokenSensorsEditsAndRestores(@ForAll long seed) {
+        judgeAll(seed, this::anyForm);
+    }
+
+    private Query anyForm() {
+        Sensor one = sensors.get(random.nextInt(SENSORS));
+        switch (random.nextInt(12)) {
+            case 0, 1 -> cluster.await(cluster.registry().putModel(new ModelUpload(one.id(), stuckModel())));
+            case 2 -> {
+                cluster.reply = Radio.Reply.NONE;
+                IntStream.range(0, 3).forEach(_ -> cluster.demand(one));
+            }
+            case 3 -> {
+                Map<String, String> attributes = new HashMap<>(one.attributes());
+                attributes.put("level", oneOf("2,0", "" + random.nextInt(14)));
+                sensors.set(sensors.indexOf(one), one.withAttributes(attributes));
+                cluster.await(cluster.registry().put(one.withAttributes(attributes)));
+            }
+            case 4 -> {
+                isRestoring = random.nextInt(3) == 0;
+                cluster.await(cluster.admin().markRestore(isRestoring));
+                cluster.runSeconds(2);
+            }
+            default -> {}
+        }
+        Query plain = query().withWaitMillis(0);
+        return DrawnOptions.addTo(plain, random);
+    }
+
+    /** Of a dock that has had four bikes for days, up to now. */
+    private ByteString stuckModel() {
+        long nowMillis = cluster.sim.nowMillis();
+        History history = History.ofSamples(
+                LongStream.range(0, 5000)
+                        .map(i -> nowMillis - (5000 - i) * 121_000 + 120_000)
+                        .toArray(),
+                IntStream.range(0, 5000)
+                        .mapToDouble(i -> i < 2000 ? i / 3 % 11 : 4)
+                        .toArray());
+        if (fitter == null) {
+            fitter = Fitter.train(Kind.BIKE_DOCK, List.of(history), Fitter.Effort.QUICK, 1);
+        }
+        return ByteString.copyFrom(fitter.fitSensor(history));
     }
 
     /** A split is left running, so the query may meet it, and may go by metadata from before it. */
@@ -127,7 +197,9 @@ class BruteForceTest {
     private void judgeAll(long seed, Supplier<Query> queries) {
         cluster = new TestCluster(seed, 3);
         random = new Random(seed);
-        sensors = IntStream.range(0, SENSORS).mapToObj(this::sensor).toList();
+        isRestoring = false;
+        sensors = new ArrayList<>(
+                IntStream.range(0, SENSORS).mapToObj(this::sensor).toList());
         cluster.await(cluster.registry().putAll(sensors));
         cluster.settle();
         int judged = 0;
@@ -153,7 +225,15 @@ class BruteForceTest {
                         0,
                         30,
                         n % 7 == 0)
-                .withAttributes(Map.of("third", "" + n % 3, "eleventh", "" + n % 11));
+                .withAttributes(Map.of(
+                        "third",
+                        "" + n % 3,
+                        "eleventh",
+                        "" + n % 11,
+                        "pair",
+                        "" + n / 2,
+                        "level",
+                        n % 3 == 1 ? "" : "" + n % 13));
     }
 
     private Query query() {
@@ -231,7 +311,11 @@ class BruteForceTest {
             }
             if (rows.label(row) == Label.VERIFIED_MATCH) {
                 long seq = rows.seq(row);
-                assertThat(query.range().contains(rows.value(row))).as(what).isTrue();
+                assertThat(query.ownBounds()
+                                .of(Attributes.of(sensor.attributes()), query.range())
+                                .contains(rows.value(row)))
+                        .as(what)
+                        .isTrue();
                 assertThat(cluster.transmissions.get(sensor.id()))
                         .as(what)
                         .anyMatch(sent -> sent.seq() == seq && cluster.sim.nowNanos() - sent.nanos() <= lifeNanos);
@@ -254,7 +338,9 @@ class BruteForceTest {
             assertRowsAreTrue(query, pages.getLast().rows());
             page = query.withCursor(pages.getLast().nextCursor());
         } while (page.cursor() != null);
-        assertThat(pages).allMatch(answer -> answer.complete() && answer.rows().size() <= query.limit());
+        assertThat(pages)
+                .allMatch(answer ->
+                        answer.complete() != isRestoring && answer.rows().size() <= query.limit());
         List<String> listed =
                 pages.stream().flatMap(answer -> ids(answer).stream()).toList();
         Set<String> refused = uncheckedForBudget(pages.getFirst().rows());
@@ -262,22 +348,79 @@ class BruteForceTest {
         if (query.mode() == Mode.RELIABLE) {
             assertThat(listed).as("%s", query).containsExactlyInAnyOrderElementsOf(expected.ids);
         }
+        assertWarnings(query, pages.getFirst());
         if (!expected.equals(scan(query, known(query), refused))) {
             return false;
         }
-        if (query.mode() == Mode.TOP) {
-            assertThat(listed).as("%s", query).isEqualTo(expected.ids);
-        }
+        List<Known> scope =
+                before.stream().filter(known -> isInScope(query, known.sensor)).toList();
+        Runnable ownCheck = switch (query.mode()) {
+            case RELIABLE -> () -> {};
+            case TOP, ANY -> () -> assertThat(listed).as("%s", query).isEqualTo(expected.ids);
+            case COUNT -> () -> assertChance(query, scope, pages.getFirst());
+            case GROUPS -> () -> assertGroups(query, scope, pages.getFirst());
+        };
+        ownCheck.run();
         for (Answer answer : pages) {
             for (int row = 0; row < answer.rows().size(); row++) {
+                Label scanned =
+                        expected.labels.get(expected.ids.indexOf(answer.rows().id(row)));
+                // Groups give up a verified match early, as totals do.
+                boolean mayLapse = query.mode() == Mode.GROUPS && scanned == Label.VERIFIED_MATCH;
                 assertThat(answer.rows().label(row))
                         .as("%s in %s", answer.rows().id(row), query)
-                        .isEqualTo(expected.labels.get(
-                                expected.ids.indexOf(answer.rows().id(row))));
+                        .isIn(mayLapse ? List.of(scanned, Label.PREDICTED_MATCH, Label.UNCHECKED) : List.of(scanned));
             }
         }
         assertCounts(query, pages.getFirst().counts(), expected);
         return true;
+    }
+
+    private void assertWarnings(Query query, Answer answer) {
+        List<Sensor> inArea = sensors.stream()
+                .filter(sensor -> contains(query.area(), sensor))
+                .toList();
+        long absent = query.attributeKeys().stream()
+                .filter(key ->
+                        inArea.stream().noneMatch(sensor -> sensor.attributes().containsKey(key)))
+                .count();
+        assertThat(answer.extras().warnings())
+                .as("%s", query)
+                .hasSize(isRestoring || inArea.isEmpty() ? 0 : (int) absent);
+    }
+
+    private ScannedSums sumsOf(Query query, List<Known> some) {
+        return new ScannedSums(
+                some.stream()
+                        .map(known -> known.trusted ? known.probability : Float.NaN)
+                        .toList(),
+                query.atLeast(),
+                !isRestoring);
+    }
+
+    private void assertChance(Query query, List<Known> scope, Answer answer) {
+        if (query.atLeast() > 0) {
+            sumsOf(query, scope).assertAllows(answer.extras().probability(), query.toString());
+        }
+    }
+
+    private void assertGroups(Query query, List<Known> scope, Answer answer) {
+        Map<String, List<Known>> members = scope.stream()
+                .collect(
+                        Collectors.groupingBy(known -> known.sensor.attributes().getOrDefault(query.groupBy(), "")));
+        List<SensorGroup> groups = answer.extras().groups();
+        for (SensorGroup group : groups) {
+            List<Known> own = members.remove(Objects.requireNonNullElse(group.key(), ""));
+            assertThat(group.counts().inScope()).as("%s", query).isEqualTo(own.size());
+            assertThat(own)
+                    .anyMatch(known -> known.sensor.id().equals(answer.rows().id(group.best())));
+            sumsOf(query, own).assertAllows(group.probability(), group + " of " + query);
+        }
+        assertThat(members.values())
+                .as("the groups that are left out of %s", query)
+                .allMatch(left -> query.ranksGroups()
+                        && (groups.size() == query.limit()
+                                || !sumsOf(query, left).surelyReaches(query.confidence())));
     }
 
     /** Totals may give up a verified match early, and those of a whole kind may be a second old. */
@@ -294,7 +437,7 @@ class BruteForceTest {
     private Expected scan(Query query, List<Known> all, Set<String> refused) {
         List<Known> scope =
                 all.stream().filter(known -> isInScope(query, known.sensor)).toList();
-        if (query.mode() == Mode.TOP) {
+        if (query.mode().isRanked()) {
             Comparator<Known> rank = Comparator.<Known>comparingDouble(
                             known -> query.area() instanceof Area.Circle circle
                                     ? meters(circle, known.sensor)
@@ -305,7 +448,7 @@ class BruteForceTest {
                     .sorted(Comparator.<Known, Boolean>comparing(known -> !matches(query, known))
                             .thenComparing(rank))
                     .toList();
-            scope = top(query, ranked, refused);
+            scope = query.mode() == Mode.ANY ? any(query, ranked) : top(query, ranked, refused);
         }
         return new Expected(
                 scope.stream().map(known -> known.sensor.id()).toList(),
@@ -314,7 +457,12 @@ class BruteForceTest {
 
     private static boolean isInScope(Query query, Sensor sensor) {
         return contains(query.area(), sensor)
-                && sensor.attributes().entrySet().containsAll(query.where().entrySet());
+                && sensor.attributes().entrySet().containsAll(query.where().entrySet())
+                && query.whereIn().byKey().entrySet().stream()
+                        .allMatch(choice ->
+                                choice.getValue().contains(sensor.attributes().getOrDefault(choice.getKey(), "")))
+                && (query.sensors().isEmpty()
+                        || query.sensors().stream().anyMatch(asked -> asked.id().equals(sensor.id())));
     }
 
     private static boolean takesOnlyReadings(Query query) {
@@ -338,6 +486,24 @@ class BruteForceTest {
             }
         }
         return answer;
+    }
+
+    /** The rule of docs/reference/search-api.md. */
+    private static List<Known> any(Query query, List<Known> ranked) {
+        List<Known> matches =
+                ranked.stream().filter(known -> matches(query, known)).toList();
+        if (matches.size() < query.limit() || !(query.area() instanceof Area.Circle circle)) {
+            return ranked.stream().limit(query.limit()).toList();
+        }
+        double reachMeters = meters(circle, matches.get(query.limit() - 1).sensor) + query.slackMeters();
+        return matches.stream()
+                .limit(4L * query.limit() + 20)
+                .filter(known -> meters(circle, known.sensor) <= reachMeters)
+                .sorted(Comparator.<Known, Label>comparing(known -> label(query, known))
+                        .thenComparing(known -> -known.probability))
+                .limit(query.limit())
+                .sorted(Comparator.comparingInt(matches::indexOf))
+                .toList();
     }
 
     private static boolean matches(Query query, Known known) {
@@ -369,6 +535,8 @@ class BruteForceTest {
                         Query.of(KIND, Area.EVERYWHERE, query.range(), Mode.RELIABLE)
                                 .withWaitMillis(0)
                                 .withThresholds(1e-9, 0)
+                                .withOwnBounds(query.ownBounds())
+                                .withLater(query.later())
                                 .withMaxAgeSeconds(query.maxAgeSeconds()))
                 .rows();
         Rows any = cluster.search(
@@ -379,7 +547,7 @@ class BruteForceTest {
                 .rows();
         Set<String> spent = takesOnlyReadings(query) ? spent(query) : Set.of();
         List<String> fresh = IntStream.range(0, any.size())
-                .filter(row -> any.label(row) == Label.VERIFIED_MATCH)
+                .filter(row -> any.label(row) == Label.VERIFIED_MATCH && query.later() == null)
                 .mapToObj(any::id)
                 .toList();
         Map<String, Integer> rowOf = new HashMap<>();

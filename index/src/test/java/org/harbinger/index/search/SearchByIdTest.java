@@ -3,10 +3,12 @@ package org.harbinger.index.search;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
@@ -26,6 +28,8 @@ import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.TestCluster;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SearchByIdTest {
     private static final Range FIVE = Range.atLeast(5);
@@ -115,6 +119,65 @@ class SearchByIdTest {
         }
         assertThat(seqs).isNotEmpty();
         assertThat(cluster.node().topology().shardsOf(TestCluster.KIND)).hasSizeGreaterThan(3);
+    }
+
+    private static Sensor nudged(Sensor sensor, int steps) {
+        return Sensor.of(sensor.id(), sensor.kind(), sensor.gateway(), sensor.lat() + steps % 5 * 1e-5, sensor.lon());
+    }
+
+    /** A slow registration is acknowledged before the directory has ended its intent. The dock moves while the search waits for it. */
+    @Test
+    void aSensorWhoseRegistrationWasAcknowledgedIsNeverUnknown() {
+        TestCluster cluster = new TestCluster(5, 3);
+        cluster.settle();
+        cluster.replyDelay = Duration.ofMillis(800);
+        cluster.sim.network().setDistances((from, to) -> from.equals(to) ? 0 : 10_000_000);
+        Random random = new Random(5);
+        for (int n = 0; n < 20; n++) {
+            Sensor dock = TestCluster.sensor("d" + n, random);
+            cluster.await(cluster.registry().put(dock));
+            CompletableFuture<Answer> answer = cluster.startSearch(
+                    "s" + n % 3, byId(Stream.of(dock.id())).withThresholds(1, 0).withWaitMillis(2000));
+            cluster.sim.runFor(Duration.ofMillis(200));
+            cluster.await(cluster.registry().put(nudged(dock, 1)));
+
+            assertThat(TestCluster.ids(cluster.await(answer))).containsExactly(dock.id());
+            assertThat(answer.join().complete()).isTrue();
+        }
+    }
+
+    @Test
+    void staysCompleteThoughSomeOfItsSensorsMoveDuringEveryLook() {
+        TestCluster cluster = new TestCluster(6, 3);
+        List<Sensor> sensors = cluster.register(200);
+        cluster.settle();
+        for (int search = 0; search < 10; search++) {
+            CompletableFuture<Answer> answer =
+                    cluster.startSearch("s1", byId(first(200)).withWaitMillis(0));
+            for (int n = 0; !answer.isDone(); n++) {
+                var _ = cluster.registry().put(nudged(sensors.get(n % 200), 1 + search + n / 200));
+                cluster.sim.runFor(Duration.ofNanos(200_000));
+            }
+            assertThat(answer.join().complete()).isTrue();
+            assertThat(TestCluster.ids(answer.join())).isEqualTo(first(200).toList());
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"s0", "s1", "s2"})
+    void answersForNewIdsWhileAnyOneServerIsPaused(String paused) {
+        TestCluster cluster = new TestCluster(7, 3);
+        cluster.register(400);
+        cluster.settle();
+        cluster.machine(paused).pause();
+        List<CompletableFuture<Answer>> answers = new ArrayList<>();
+        for (int n = 0; n < 20; n++) {
+            Query fresh = byId(first(400).skip(20L * n).limit(20)).withWaitMillis(0);
+            answers.add(cluster.startSearch(cluster.running().get(n % 2), fresh));
+            cluster.sim.runFor(Duration.ofMillis(100));
+        }
+
+        assertThat(answers).allMatch(answer -> cluster.await(answer).complete());
     }
 
     @Test

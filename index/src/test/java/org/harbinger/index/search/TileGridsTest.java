@@ -121,6 +121,22 @@ class TileGridsTest {
         assertThat(totals).hasSizeGreaterThan(100).containsOnly(300);
     }
 
+    @Test
+    void aTileAfterARestoreIsNotCutFromACountFromBeforeOrDuringIt() {
+        cluster.register(300);
+        cluster.runSeconds(30);
+        cluster.settle();
+        String server = cluster.running().getFirst();
+        cluster.search(server, gridOf(TOWN));
+        cluster.await(cluster.admin().markRestore(true));
+        assertThat(cluster.refusal(cluster.startSearch(server, gridOf(TOWN)))).hasMessage(TileGrid.INCOMPLETE);
+
+        cluster.await(cluster.registry().put(TestCluster.sensor("restored", new Random(1))));
+        cluster.await(cluster.admin().markRestore(false));
+
+        assertThat(cluster.search(server, gridOf(TOWN)).counts().inScope()).isEqualTo(301);
+    }
+
     private void keepMoving(int n, Random random) {
         var _ = cluster.node("s1")
                 .registry()

@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import org.harbinger.api.Counts;
+import org.harbinger.api.Label;
+import org.harbinger.api.Query;
 import org.harbinger.api.Rows;
 import org.harbinger.api.Tile;
 import org.harbinger.api.TileGrid;
@@ -25,12 +27,12 @@ final class TileEncoder {
     private TileEncoder() {}
 
     /** {@code sensors} has all of the tile's, or none. */
-    static byte[] encode(Tile tile, TileGrid grid, Rows sensors) {
+    static byte[] encode(Tile tile, Query query, TileGrid grid, Rows sensors) {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         CodedOutputStream out = CodedOutputStream.newInstance(bytes);
         try {
-            cellsOf(grid).appendTo(out);
-            sensorsOf(tile, sensors).appendTo(out);
+            cellsOf(query, grid).appendTo(out);
+            sensorsOf(tile, query, sensors).appendTo(out);
             out.flush();
         } catch (IOException impossible) {
             throw new UncheckedIOException(impossible);
@@ -38,7 +40,7 @@ final class TileEncoder {
         return bytes.toByteArray();
     }
 
-    private static Layer cellsOf(TileGrid grid) throws IOException {
+    private static Layer cellsOf(Query query, TileGrid grid) throws IOException {
         Layer layer = new Layer("cells", CELL_KEYS);
         for (int cell : grid.filled()) {
             Counts counts = grid.counts(cell);
@@ -51,12 +53,12 @@ final class TileEncoder {
                     counts.unchecked(),
                     counts.rejected(),
                     shown(grid.expectedMatches(cell)),
-                    shown(grid.meanProbability(cell)));
+                    shownChance(query, grid.meanProbability(cell), counts));
         }
         return layer;
     }
 
-    private static Layer sensorsOf(Tile tile, Rows rows) throws IOException {
+    private static Layer sensorsOf(Tile tile, Query query, Rows rows) throws IOException {
         Layer layer = new Layer("sensors", SENSOR_KEYS);
         double side = 1 << tile.zoom();
         for (int row = 0; row < rows.size(); row++) {
@@ -65,7 +67,7 @@ final class TileEncoder {
                     placeAt(Tile.downOf(rows.lat(row)) * side - tile.y()),
                     rows.id(row),
                     WireNames.of(rows.label(row)),
-                    shown(rows.probability(row)));
+                    shownChance(query, rows.probability(row), Counts.NONE.plus(rows.label(row), 1)));
         }
         return layer;
     }
@@ -73,6 +75,15 @@ final class TileEncoder {
     /** Renderers leave a point on the far edge to the next tile, which does not have it. */
     private static int placeAt(double share) {
         return Math.clamp((long) (share * Layer.EXTENT), 0, Layer.EXTENT - 1);
+    }
+
+    /**
+     * A map goes by the probability alone. So one that reads as a sure "yes" or "no" is left out unless at least half of its sensors have
+     * that label, which a stuck or silent sensor never has, nor one whose evidence is too old.
+     */
+    private static @Nullable Double shownChance(Query query, double chance, Counts labels) {
+        Label sure = query.labelFor((float) chance);
+        return sure == Label.UNCHECKED || 2 * labels.of(sure) >= labels.inScope() ? shown(chance) : null;
     }
 
     private static @Nullable Double shown(double number) {

@@ -31,6 +31,9 @@ public record TileRoute(SearchRoute.Index index) {
     /** The grid, the rows, and the longest tile as a layer, whole and in gzip. */
     private static final long HELD_BYTES = 700_000;
 
+    /** So many rows fit in that, if no point is written. */
+    private static final int LONG_PAGE_ROWS = 2_000;
+
     public Route route() {
         return Route.of("GET /v1/tiles/{z}/{x}/{y}.mvt", Route.Access.APP, this::tile)
                 .taking("kind gte gt lte lt in_s at confidence reject_below max_age_s where where.KEY".split(" "));
@@ -46,7 +49,7 @@ public record TileRoute(SearchRoute.Index index) {
                 .withLimit(TileEncoder.MOST_SENSORS)
                 .withProjection(Projection.USUAL.only(Field.LABEL, Field.PROBABILITY, Field.LAT, Field.LON));
         request.hold(HELD_BYTES);
-        return Reply.of(MEDIA_TYPE, encode(tile, listing, request))
+        return Reply.of(MEDIA_TYPE, encode(tile, listing, query -> search(query, request)))
                 .with(HttpHeaderNames.CACHE_CONTROL, "max-age=2")
                 .with(HttpHeaderNames.VARY, "accept-encoding, authorization, x-api-key");
     }
@@ -62,17 +65,25 @@ public record TileRoute(SearchRoute.Index index) {
                 Integer.parseInt(numbers.group(3)));
     }
 
-    private byte[] encode(Tile tile, Query listing, Request request) {
-        Answer count = search(
-                listing.withMode(Mode.COUNT).withProjection(listing.projection().withGrid()), request);
+    static byte[] encode(Tile tile, Query listing, Function<Query, Answer> search) {
+        Answer count = search.apply(
+                listing.withMode(Mode.COUNT).withProjection(listing.projection().withGrid()));
         int inScope = count.counts().inScope();
-        if (inScope > 0 && inScope <= TileEncoder.MOST_SENSORS) {
-            Answer listed = search(listing, request);
-            if (listed.nextCursor() == null) {
-                return TileEncoder.encode(tile, new TileGrid(tile).addAll(listed.rows()), listed.rows());
-            }
+        if (inScope == 0 || inScope > TileEncoder.MOST_SENSORS) {
+            return TileEncoder.encode(
+                    tile, listing, Objects.requireNonNull(count.extras().grid()), new Rows(0));
         }
-        return TileEncoder.encode(tile, Objects.requireNonNull(count.extras().grid()), new Rows(0));
+        Answer page = search.apply(listing);
+        TileGrid grid = new TileGrid(tile).addAll(page.rows());
+        if (page.nextCursor() == null) {
+            return TileEncoder.encode(tile, listing, grid, page.rows());
+        }
+        // The count is older than the listing, and its cells would add up to a number that calls for points.
+        while (page.nextCursor() != null) {
+            page = search.apply(listing.withLimit(LONG_PAGE_ROWS).withCursor(page.nextCursor()));
+            grid.addAll(page.rows());
+        }
+        return TileEncoder.encode(tile, listing, grid, new Rows(0));
     }
 
     private Answer search(Query query, Request request) {
