@@ -506,7 +506,7 @@ paths:
       operationId: expectSensors
       tags: [Kinds and gateways]
       summary: Divide a kind's shards ahead of a bulk load
-      description: The load is then quicker, and disturbs queries less. `import` and `restore` do this. Shards are never joined again.
+      description: The load is then quicker, and disturbs queries less. `import` and `restore` do this.
       requestBody:
         required: true
         content:
@@ -1116,7 +1116,7 @@ components:
       properties:
         id: {type: string}
         label: {enum: [verified-match, predicted-match, unchecked, rejected], description: "Only a group's best row can be rejected. A sensor is unchecked, however sure its forecast is, after two misses in a row, while stuck, and when unread for max_age_s"}
-        reason: {enum: [budget, gateway-busy, no-reply, not-waited, not-worth-a-read, no-model, shard-unavailable, asleep], description: "Why an unchecked sensor was not read. `budget` includes the few seconds of rest after each read, an app's spent allowance of reads, and a paused sensor or gateway. In a complete answer, shard-unavailable means that the shard could not start a read just then."}
+        reason: {enum: [budget, gateway-busy, no-reply, not-waited, not-worth-a-read, no-model, shard-unavailable, asleep], description: "Why an unchecked sensor was not read. `budget` includes the few seconds of rest after each read, an app's spent allowance of reads, and a paused sensor. A paused gateway gives no-reply. In a complete answer, shard-unavailable means that the shard could not start a read just then."}
         verified_for_ms: {type: integer, description: "How long it stays verified, counted from when the request reached the server. It passes 5000 if the search waited for the reading."}
         probability: {type: [number, "null"], minimum: 0, maximum: 1, description: "The forecast probability of a match, from 0.0001 to 0.9999, rounded down to four places. It is 0 if the sensor is out of service, and null if there is no evidence. A verified entry has one to fall back on."}
         age_s: {type: integer, description: "The age of the newest reading behind the forecast, imported history included."}

@@ -145,14 +145,19 @@ final class BackupFile {
             List<Gateway> gateways,
             List<Key> keys) {}
 
-    /** A key, without its secret. {@code push} is the gateway that it pushes for. */
+    /** A key, without its secret. {@code push} is the gateway that it pushes for. One that is {@code off} was unconfirmed after a recovery. */
     @JsonInclude(JsonInclude.Include.NON_NULL)
     record Key(
             String name,
             double queriesPerSecond,
             String secretHash,
             @Nullable String push,
-            @Nullable Boolean feed) {
+            @Nullable Boolean feed,
+            @Nullable Boolean off) {
+        Key confirmed() {
+            return new Key(name, queriesPerSecond, secretHash, push, feed, null);
+        }
+
         boolean mayPush() {
             return push != null && !push.isEmpty();
         }

@@ -137,7 +137,10 @@ final class BackupSurvey {
                 catalog.kinds(),
                 kind -> Bodies.kind(fieldsOf(kind), kind.name()).name());
         byName("gateways", catalog.gateways(), Gateway::id);
-        byName("keys", catalog.keys(), key -> RestoreRoutes.keyOf(fieldsOf(key)).name());
+        byName(
+                "keys",
+                catalog.keys(),
+                key -> RestoreRoutes.keyOf(fieldsOf(key.confirmed())).name());
         byName("kind_models", catalog.kindModels(), model -> checkedKind(model, kinds));
     }
 

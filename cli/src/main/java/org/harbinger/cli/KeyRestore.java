@@ -72,8 +72,16 @@ record KeyRestore(Operator operator, List<BackupFile.Key> saved) {
                 : Stream.concat(Stream.of(why), commands).toList();
     }
 
+    /** A key that was off may have been revoked in writes that a recovery lost, so it comes back only by its name. */
     Result takeAll() {
-        return take(namesOf(saved));
+        Map<Boolean, List<BackupFile.Key>> byOff = saved.stream()
+                .collect(Collectors.partitioningBy(key -> Boolean.TRUE.equals(key.off()) && !key.mayPush()));
+        List<String> off = namesOf(byOff.getOrDefault(true, List.of()));
+        if (!off.isEmpty()) {
+            System.out.println("Left out the keys that were off after a forced recovery. Name any that is still good: "
+                    + String.join(", ", off) + ".");
+        }
+        return take(namesOf(byOff.getOrDefault(false, List.of())));
     }
 
     /** The cluster decides on each key as it saves it, since the operator may be revoking some meanwhile. */
@@ -101,7 +109,7 @@ record KeyRestore(Operator operator, List<BackupFile.Key> saved) {
     }
 
     private ObjectNode withOtherNames(BackupFile.Key key) {
-        ObjectNode body = Json.MAPPER.valueToTree(key);
+        ObjectNode body = Json.MAPPER.valueToTree(key.confirmed());
         ArrayNode names = body.putArray("other_names");
         saved.stream()
                 .filter(other -> !other.equals(key) && other.secretHash().equals(key.secretHash()))

@@ -113,6 +113,18 @@ class ReplacementTest {
     }
 
     @Test
+    void aKeyThatWasOffComesBackOnlyByItsName() {
+        KeyRestore keys = new KeyRestore(
+                old.operator,
+                List.of(
+                        new BackupFile.Key("on", 5, Secrets.hash("a"), null, null, null),
+                        new BackupFile.Key("off", 5, Secrets.hash("b"), null, null, true)));
+
+        assertThat(keys.takeAll().restored()).containsExactly("on");
+        assertThat(keys.take(List.of("off")).restored()).containsExactly("off");
+    }
+
+    @Test
     void takingTheFeedFromAKeyKeepsItsQuota() {
         old.operator
                 .call("PUT", "/v1/keys/archive", Map.of("feed", true, "queries_per_s", 7))
@@ -128,7 +140,7 @@ class ReplacementTest {
 
     @Test
     void theCommandForANewPushKeyKeepsItsOtherRights() {
-        assertThat(KeyRestore.wayToNew(List.of(new BackupFile.Key("bridge", 0, "hash", "lora", true))))
+        assertThat(KeyRestore.wayToNew(List.of(new BackupFile.Key("bridge", 0, "hash", "lora", true, null))))
                 .endsWith("  harbinger keys put bridge --push lora --feed");
     }
 

@@ -5,6 +5,8 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.harbinger.api.Refusal;
 import org.harbinger.client.Operator;
@@ -18,16 +20,38 @@ import org.jspecify.annotations.Nullable;
 public final class Pages<T> implements Iterator<T> {
     public static final int PARTS = 4;
 
+    private static final int LEAST_ROWS = 500;
+
     /** Gives the page of a part at a cursor, or its first for null. It is called on other threads. */
     public interface Fetch {
         SensorState.Page page(int part, @Nullable String cursor);
 
         /** {@code options} are more parameters of the listing, each after an ampersand. */
         static Fetch from(Operator operator, String options) {
-            return (part, cursor) -> operator.listSensors(
-                            "part=" + part + "&parts=" + PARTS + "&limit=" + Operator.BATCH_ROWS + options, cursor)
-                    .join();
+            return patient((part, cursor, rows) -> operator.listSensors(
+                            "part=" + part + "&parts=" + PARTS + "&limit=" + rows + options, cursor)
+                    .join());
         }
+
+        /** After a refusal for overload, it asks for one page at a time, and for pages of half the size from then on. */
+        static Fetch patient(Sized sized) {
+            Patience patience = new Patience(() -> false);
+            AtomicInteger rows = new AtomicInteger(Operator.BATCH_ROWS);
+            return (part, cursor) -> {
+                AtomicBoolean isRepeat = new AtomicBoolean();
+                return patience.run(() -> sized.page(
+                        part,
+                        cursor,
+                        isRepeat.getAndSet(true)
+                                ? rows.updateAndGet(last -> Math.max(LEAST_ROWS, last / 2))
+                                : rows.get()));
+            };
+        }
+    }
+
+    /** A {@link Fetch} of at most so many rows. */
+    public interface Sized {
+        SensorState.Page page(int part, @Nullable String cursor, int rows);
     }
 
     private record Done<T>(int part, @Nullable String nextCursor, T result) {}

@@ -138,6 +138,12 @@ public interface Admin {
     CompletableFuture<List<String>> forceRecoveryOfCopies(List<String> lostServers);
 
     /**
+     * For a rescue whose {@code copies} have no cache of the metadata. It has the best of their replicas apply its log, which a minority
+     * cannot do unless it is forced. The group is stuck again afterwards, so that a recovery takes all its usual steps.
+     */
+    CompletableFuture<Void> readMetadataOfCopies(List<String> copies);
+
+    /**
      * Prepares for a backup to be loaded: every sensor, present or future, starts with its
      * budget spent and numbers its readings above any that the backed-up cluster can have reached since.
      *

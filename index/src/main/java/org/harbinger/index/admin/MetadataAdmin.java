@@ -1,5 +1,6 @@
 package org.harbinger.index.admin;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -323,6 +324,14 @@ public final class MetadataAdmin implements Admin {
     @Override
     public CompletableFuture<Optional<String>> leapVersions(@Nullable String cursor) {
         return directory.leapVersions(cursor);
+    }
+
+    @Override
+    public CompletableFuture<Void> readMetadataOfCopies(List<String> copies) {
+        return replicas.recover(Topology.METADATA_GROUP, copies, ByteString.EMPTY)
+                .thenCompose(survivor -> new RetryDeadline(host, RetryDeadline.USUAL_NANOS)
+                        .retry(() -> metadata.refresh().thenAccept(Topology::requireJoined))
+                        .thenCompose(_ -> replicas.stop(Topology.METADATA_GROUP, List.of(survivor))));
     }
 
     @Override

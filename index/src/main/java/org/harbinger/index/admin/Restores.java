@@ -126,11 +126,26 @@ record Restores(
                         .thenCompose(_ -> edit(
                                 deadline,
                                 things,
-                                cluster -> raised(cluster, floor, highestSeq, highestVersion, takesOver))))
+                                cluster -> raised(
+                                        dated(cluster, things.contains(THING)),
+                                        floor,
+                                        highestSeq,
+                                        highestVersion,
+                                        takesOver))))
                 .thenCompose(raised -> directory
                         .doubtShares(deadline)
                         .thenCompose(_ -> Futures.each(raised.kinds(), kind -> distrust(kind.name(), raised)))
                         .thenCompose(_ -> announcer.announce(raised)));
+    }
+
+    /** Keeps the date of the last restore for the feed's cursors, unless this is one. */
+    private ClusterEntry.Builder dated(ClusterEntry.Builder cluster, boolean isRestore) {
+        if (isRestore) {
+            cluster.getRepairsBuilder().clearLoadedAtMs();
+        } else if (versions.has(ClusterVersion.RELEASE_0_6)) {
+            cluster.getRepairsBuilder().setLoadedAtMs(Recoveries.lastRestoreMillis(cluster.build()));
+        }
+        return cluster;
     }
 
     /** Requests that waited side by side share one new floor. Each step of their own would put the numbers ahead of the clock. */

@@ -96,9 +96,17 @@ public record BackedUp(
 
     /** This, or only its registration if its kind has been put again with another family since. */
     BackedUp asOf(Kind kind) {
-        return model.isEmpty() || Forecaster.familyOf(model.toByteArray()) == kind.family()
-                ? this
-                : new BackedUp(sensor, null, 0, false, ByteString.EMPTY, false, liabilities, stay);
+        return model.isEmpty() || Forecaster.familyOf(model.toByteArray()) == kind.family() ? this : withoutEvidence();
+    }
+
+    BackedUp withoutEvidence() {
+        return new BackedUp(sensor, null, 0, false, ByteString.EMPTY, false, liabilities, stay);
+    }
+
+    /** Whether a tombstone shows that the sensor was last at another place, or of another kind. */
+    boolean isElsewhereThan(Carried left) {
+        return left.hasPlace()
+                && !(left.getKind().equals(sensor.kind()) && LocationEpochs.isSamePlace(left, placeOf(sensor)));
     }
 
     /** The same, never to be contacted. */
@@ -253,9 +261,7 @@ public record BackedUp(
             carried.getOutOfServiceAtBuilder().setLatestMs(restoredMillis);
         }
         SavedOrders.restore(order, carried);
-        boolean wasElsewhere = left.hasPlace()
-                && !(left.getKind().equals(sensor.kind()) && LocationEpochs.isSamePlace(left, placeOf(sensor)));
-        long cameMillis = wasElsewhere ? restoredMillis : LocationEpochs.sinceMillis(left);
+        long cameMillis = isElsewhereThan(left) ? restoredMillis : LocationEpochs.sinceMillis(left);
         carried.setStay(stay.toBuilder().setSinceMs(Math.max(stay.getSinceMs(), cameMillis)));
         if (hasArms) {
             ArmLiabilities.add(liabilities, carried, intent.getSensor());

@@ -48,6 +48,7 @@ record RestoredRow(BackedUp line, Found found, boolean own, long seqFloor, Topol
     private Intent arriving(BackedUp saved) {
         Intent.Builder intent =
                 saved.intent(found.row().getTombstone(), seqFloor, restoredMillis(), hasArms()).toBuilder();
+        joinedWithTombstone(saved).ifPresent(intent.getSensorBuilder()::setCarried);
         if (hasArms() && isHistoryLost()) {
             intent.getSensorBuilder().setOwed(ArmLiabilities.UNSEEN_ARM);
         } else if (!hasArms() && saved.liabilities().debtSeconds() > 0) {
@@ -103,15 +104,7 @@ record RestoredRow(BackedUp line, Found found, boolean own, long seqFloor, Topol
                 || (!isHistoryLost() && !SavedEvidence.isBlank(kind, found.carried()))) {
             return Optional.empty();
         }
-        Carried.Builder whole = saved
-                .intent(Carried.getDefaultInstance(), seqFloor, restoredMillis(), false)
-                .getSensor()
-                .getCarried()
-                .toBuilder();
-        SavedOrder order = saved.orderOfModel(kind);
-        if (!whole.hasNewest() && order.hasNewest()) {
-            whole.setNewest(order.getNewest());
-        }
+        Carried.Builder whole = wholeRow(saved, Carried.getDefaultInstance(), kind);
         if (saved.sensor().capacity() != completed.capacity()) {
             // Its habits are those of another size. What it last said still orders what it says next.
             whole.clearModel()
@@ -125,6 +118,33 @@ record RestoredRow(BackedUp line, Found found, boolean own, long seqFloor, Topol
                         kind, found.carried(), row, assumptions.clock().wallMillis())
                 .joined();
         return joined.equals(found.carried()) ? Optional.empty() : Optional.of(row);
+    }
+
+    private Carried.Builder wholeRow(BackedUp saved, Carried tombstone, Kind kind) {
+        Carried.Builder whole =
+                saved.intent(tombstone, seqFloor, restoredMillis(), false).getSensor().getCarried().toBuilder();
+        SavedOrder order = saved.orderOfModel(kind);
+        return !whole.hasNewest() && order.hasNewest() ? whole.setNewest(order.getNewest()) : whole;
+    }
+
+    /** The row of a sensor that said more at the same place before it was removed. The backup's evidence must not undo that. */
+    private Optional<Carried> joinedWithTombstone(BackedUp saved) {
+        Carried left = found.row().getTombstone();
+        Kind kind = metadata.kind(saved.sensor().kind());
+        if (kind == null
+                || !assumptions.versions().has(ClusterVersion.RELEASE_0_6)
+                || !left.hasNewest()
+                || left.getNewest().equals(saved.order().getNewest())
+                || saved.isElsewhereThan(left)) {
+            return Optional.empty();
+        }
+        Carried.Builder here = wholeRow(saved.withoutEvidence(), left, kind).setNewest(left.getNewest());
+        if (left.hasPushed()) {
+            here.setPushed(left.getPushed());
+        }
+        Carried row = wholeRow(saved, left, kind).build();
+        return Optional.of(
+                new SavedEvidence(kind, here.build(), row, assumptions.clock().wallMillis()).joined());
     }
 
     private boolean isHistoryLost() {

@@ -11,6 +11,7 @@ import java.util.function.UnaryOperator;
 import org.harbinger.api.Refusal;
 import org.harbinger.index.feed.wire.KindPosition;
 import org.harbinger.index.feed.wire.Position;
+import org.harbinger.index.metadata.Recoveries;
 import org.harbinger.index.metadata.Topology;
 import org.harbinger.runtime.Checksum;
 
@@ -76,7 +77,7 @@ record Cursor(Position head, SortedMap<Long, Place> places) {
     }
 
     static long restoredAtMillis(Topology metadata) {
-        return metadata.cluster().getRepairs().getRestoredAtMs();
+        return Recoveries.lastRestoreMillis(metadata.cluster());
     }
 
     /** The same place, for a reader who knows of this cluster's last recovery, restore and deletion of a kind. */

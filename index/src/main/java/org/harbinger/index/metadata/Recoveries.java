@@ -47,6 +47,12 @@ public final class Recoveries {
         return Math.max(versionFloor(topology.epoch()), restoredVersionFloor(topology.cluster()));
     }
 
+    /** When a restore last began, or 0. Resuming a gateway loses no reading, so from cluster version 11 it does not count. */
+    public static long lastRestoreMillis(ClusterEntryOrBuilder cluster) {
+        Repairs repairs = cluster.getRepairs();
+        return repairs.hasLoadedAtMs() ? repairs.getLoadedAtMs() : repairs.getRestoredAtMs();
+    }
+
     /** 0 unless the backup of another cluster has been restored. */
     public static long restoredVersionFloor(ClusterEntryOrBuilder cluster) {
         return versionFloor(cluster.getRepairs().getRestoredEpoch());

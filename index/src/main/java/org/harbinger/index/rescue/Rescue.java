@@ -43,7 +43,7 @@ public final class Rescue {
     private static final String NO_METADATA =
             "no replica of the metadata is left in these folders; create a cluster and restore a backup";
 
-    /** A copy whose cache of the metadata is damaged has to apply its replica first. */
+    /** Copies that are a majority apply their replicas of the metadata by themselves, even if no cache is intact. */
     private static final long METADATA_NANOS = Duration.ofSeconds(10).toNanos();
 
     private static final long PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
@@ -143,10 +143,22 @@ public final class Rescue {
                         .retry(() -> newest().version() > 0
                                 ? Futures.done()
                                 : CompletableFuture.failedFuture(RetryDeadline.notYet("no metadata")))
-                        .exceptionally(_ -> {
-                            throw refusal(NO_METADATA);
-                        }))
+                        .exceptionallyCompose(_ -> readLogOfMetadata()))
                 .thenApply(_ -> newest());
+    }
+
+    /** A cache only repeats what the log holds, so a rescue must not need one. */
+    private CompletableFuture<Void> readLogOfMetadata() {
+        damage.add("No folder has an intact map.cache, so the metadata was read from their logs.");
+        return copy(newestCopy())
+                .admin()
+                .readMetadataOfCopies(List.copyOf(copies.keySet()))
+                .handle((_, _) -> {
+                    if (newest().version() == 0) {
+                        throw refusal(NO_METADATA);
+                    }
+                    return null;
+                });
     }
 
     private CompletableFuture<Void> stopOldCluster(Topology found) {

@@ -286,6 +286,21 @@ class RescueTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"3, 1", "5, 2"})
+    void shouldNeedNoCacheOfTheMetadata(int servers, int left) {
+        loseAllOf(new TestCluster(11, servers));
+        List<String> folders = all.subList(0, left);
+        folders.forEach(server -> assertThat(cluster.machine(server).disk().makeUnreadable("map.cache"))
+                .isPresent());
+
+        Rescues.File file = Rescues.rescue(cluster, folders);
+
+        assertThat(file.sensors()).containsExactlyInAnyOrderElementsOf(sensors);
+        assertThat(file.lacksSensors()).isFalse();
+        assertThat(file.report()).anyMatch(line -> line.contains("map.cache"));
+    }
+
     @Test
     void shouldSayThatSensorsAreMissingIfARestoreHadNotFinished() {
         cluster = new TestCluster(8, 3);

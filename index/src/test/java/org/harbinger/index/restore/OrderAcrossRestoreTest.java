@@ -7,10 +7,13 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.harbinger.api.Kind;
 import org.harbinger.api.PushedReading;
 import org.harbinger.api.Sensor;
+import org.harbinger.core.forecast.model.Habits;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.directory.Registry.Registered;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -29,9 +32,7 @@ class OrderAcrossRestoreTest {
     void theLaterPushCountsWhicheverClusterTookIt(boolean pushedAfterTheRestore) {
         Random random = new Random(3);
         TestCluster old = new TestCluster(5, 1);
-        List<Sensor> docks = IntStream.range(0, 400)
-                .mapToObj(n -> TestCluster.sensor("d" + n, random).withDevice("", 0))
-                .toList();
+        List<Sensor> docks = docks(400, random);
         long startMillis = old.sim.nowMillis() / 1_000 * 1_000 - 60_000;
         List<Said> first = docks.stream()
                 .map(dock -> draw(dock.id(), startMillis + 100, random))
@@ -68,6 +69,47 @@ class OrderAcrossRestoreTest {
                         .isEqualTo(overlap && !one.shows.equals(other.shows) ? DOUBT : later);
             }
         }
+    }
+
+    /** A tombstone keeps the time of the last push and not its reading, so a dock may show nothing. It must not show the earlier. */
+    @Test
+    void aRestoreAfterARemovalUndoesNoLaterPush() {
+        Random random = new Random(4);
+        TestCluster cluster = new TestCluster(5, 1);
+        List<Sensor> docks = docks(40, random);
+        long startMillis = cluster.sim.nowMillis() / 1_000 * 1_000 - 90_000;
+        cluster.await(cluster.registry().putAll(docks));
+        List<Said> first = docks.stream()
+                .map(dock -> draw(dock.id(), startMillis + 100, random))
+                .toList();
+        push(cluster, first);
+        Backup backup = Backup.of(cluster);
+        push(
+                cluster,
+                docks.subList(0, 30).stream()
+                        .map(dock -> draw(dock.id(), startMillis + 40_100, random))
+                        .toList());
+        docks.forEach(dock -> cluster.await(cluster.registry().delete(dock.id())));
+
+        backup.restoreInto(cluster);
+
+        List<Registered> restored = cluster.await(
+                cluster.registry().getAll(docks.stream().map(Sensor::id).toList(), true));
+        assertThat(restored.subList(0, 30)).allSatisfy(dock -> {
+            assertThat(dock.reading()).isNull();
+            assertThat(dock.answeredOutOfService()).isFalse();
+            assertThat(Habits.lastValue(Kind.BIKE_DOCK, dock.model().toByteArray()))
+                    .isNull();
+        });
+        assertThat(restored.subList(30, 40))
+                .map(OrderAcrossRestoreTest::shown)
+                .isEqualTo(first.subList(30, 40).stream().map(Said::shows).toList());
+    }
+
+    private static List<Sensor> docks(int count, Random random) {
+        return IntStream.range(0, count)
+                .mapToObj(n -> TestCluster.sensor("d" + n, random).withDevice("", 0))
+                .toList();
     }
 
     private static Said draw(String id, long startMillis, Random random) {
