@@ -63,7 +63,7 @@ class HeapGuardTest {
         cluster.await(cluster.registry()
                 .push(
                         IntStream.range(0, 9_000)
-                                .mapToObj(n -> PushedReading.of(dock.id(), n % 20, startMillis + 2 * n))
+                                .mapToObj(n -> PushedReading.of(dock.id(), n % 20, startMillis + 2L * n))
                                 .toList(),
                         ""));
         cluster.runSeconds(3);
