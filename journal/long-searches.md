@@ -36,12 +36,28 @@ The numbers are from `wide_searches_all_end_late.py`: 400 tiles in 10 s on four 
 |---|---|---|---|---|
 | Promote after four steps, and refuse only then | 9 | 15.9 s | 2 | A step with new forecasts takes 25 ms and not the 1 ms that had been assumed. Finding out that each arrival was long took half the loop. |
 | In an overload, promote after one step, and rest the large line for eight times the waste. Give up the oldest after 8 s while others are refused. | 13 | 15.5 s | 4 | The flood ended before those jobs were 8 s old, so they ran on. Until the first job ended there was also no estimate, and so no refusal. |
-| Give it up if others were refused at any time in its life. Until one has ended, take the oldest's time so far as the estimate. | See [the bug](bugs/wide-searches-end-late.md). | | | |
+| Give it up if others were refused at any time in its life. Until one has ended, take the oldest's time so far as the estimate. | 11 | 8.2 s | 0 | Kept. The median reply, nearly always a 429, took 0.18 s. |
 
 - A burst of 60 jobs of 48 ms, which fits in 3.5 s, lost its end. While a burst arrives, the long line has half of its share, so costs look twice as high. Estimates now count half until something has been refused.
 - The long line first reported its backlog by its estimates, which is nothing for a first job. `LoopBalancerTest` caught that connections no longer left a busy loop.
 
+## At full size
+
+One server had two million sensors, 4 GB and four loops, on the same busy machine. Each row is one burst of 2,000 keyless requests of 40 to 60 km, on 2,000 connections. The quota refuses about half. The server ran on through all of them.
+
+| Form | 200s | The slowest 200 | The slowest 429 |
+|---|---|---|---|
+| Count | 195 | 3.7 s | 3.7 s |
+| Count with its own `in_s`, which takes 3 s alone | 2 | 6.4 s | 8.0 s |
+| Listing of 10,000 with texts and estimates | 12 | 4.0 s | 3.7 s |
+| `top` of 10,000 as GeoJSON | 619 | 3.6 s | 3.6 s |
+| `any` with no match | 5 | 3.8 s | 3.5 s |
+| Tile with its own `in_s` | 5 | 4.0 s | 8.1 s |
+
+The median 429 of the second row took 3.7 s, since 500 jobs in each line waited for a first step of 15 ms. So a line that rests now also sheds the jobs that wait in it. That was measured only on the model loop.
+
 ## Left
 
+- Wide searches with new forecasts slow one another down across loops: a tile that took 1.4 s alone took about 6 s beside three others. The likely cause, which was only read, is that a shard has eight locks for its models (`ModelRows.SCRATCHES`).
 - A part that another server asks for is not called off when its caller leaves. It is one shard's work, and the long line bounds it.
 - An OGC page and a search of a kind that the server has yet to hear of also run to their end.

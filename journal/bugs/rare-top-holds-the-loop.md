@@ -8,7 +8,7 @@ An independent check of the limits found it on real processes (`rare_top_holds_u
 
 **Fix.** `TopScope` keeps its place in the scope, and goes on in steps of 4,096 forecasts. So do the wider scope that labelling may ask for, and the estimates of a long ranking. A ranking that proves long then leaves the small line, so it does not hold up its own app either.
 
-**Tests.** `RankingInStepsTest` and `WideJobsTest.smallJobsThatProveLongDoNotHoldUpTheSameAppsOthers`. In the script, the other app's longest search now takes 0.27 s.
+**Tests.** `WideSearchStepsTest`, `RankingInStepsTest` and `WideJobsTest.smallJobsThatProveLongDoNotHoldUpTheSameAppsOthers`. In the script, the other app's longest search now takes 0.27 s.
 
 **Cost.** Each step selects its nearest from all that are left, so sorting a whole shard of 100,000 takes about three times the comparisons. A ranking that ends within one step does what it did.
 

@@ -9,6 +9,6 @@ An independent check of the limits found it on real processes (`wide_searches_al
 **Fix.** Jobs that prove long are served oldest first, and only while they can end in time. [The design](../long-searches.md) has the options and what failed.
 `SingleFlightCache` counts who waits for a piece of work, and calls it off when the last has left. Tiles now tell the index that their client has gone, and so does a search during a restore.
 
-**Tests.** `WideJobsTest`, whose seeded case draws jobs, bursts and callers that leave, and `SingleFlightCacheTest.workIsCalledOffOnlyWhenTheLastOfItsCallersHasLeft`.
+**Tests.** `WideJobsTest`, whose seeded case draws jobs, bursts and callers that leave, `WideSearchStepsTest.noFormGoesOnForACallerThatHasLeft` and `SingleFlightCacheTest.workIsCalledOffOnlyWhenTheLastOfItsCallersHasLeft`.
 
 **Cost.** A burst of wide searches with more than 3.5 s of work for a loop now loses its end to 429s, where it used to be answered late. On cores so starved that one search takes over 8 s, an overload gets no answers at all.

@@ -232,8 +232,7 @@ public final class FairQueue {
     public @Nullable Job admit(String app, boolean large, boolean begun) {
         Entrance line = lineOf(app, large);
         long nowNanos = clock.monotonicNanos();
-        boolean rests = large && !begun && line.longLine.steps > 0 && line.restUntilNanos - nowNanos > 0;
-        return !rests && line.hasRoom(begun ? BEGUN_LINE_TIMES : 1, nowNanos)
+        return (begun || !line.isResting(nowNanos)) && line.hasRoom(begun ? BEGUN_LINE_TIMES : 1, nowNanos)
                 ? new Job(line, budget.open(app, large ? ByteBudget.Share.LARGE : ByteBudget.Share.SMALL), begun)
                 : null;
     }
@@ -611,10 +610,21 @@ public final class FairQueue {
         @Override
         void shed(long nowNanos) {
             lookForOverload(nowNanos);
-            while (isOverloaded(nowNanos) && waitNanos(nowNanos) > OVERLOAD_TIMEOUT_NANOS && !order.getFirst().begun) {
+            while (steps > 0 && isUnwanted(order.getFirst(), nowNanos)) {
                 order.getFirst().close();
                 dropClosed();
             }
+        }
+
+        private boolean isUnwanted(Job first, long nowNanos) {
+            return !first.begun
+                    && ((isOverloaded(nowNanos) && nowNanos - first.sinceNanos > OVERLOAD_TIMEOUT_NANOS)
+                            || (isResting(nowNanos) && !first.hasPrecedence));
+        }
+
+        /** Whether this is a large line that starts no new job, because one has just proved long and found no room. */
+        boolean isResting(long nowNanos) {
+            return restUntilNanos - nowNanos > 0 && longLine.steps > 0 && longLine.equals(sharesWith);
         }
 
         @Override

@@ -159,6 +159,15 @@ class WideJobsTest implements Loop, Clock {
     }
 
     @Test
+    void aHugeBurstIsRefusedLongBeforeItsJobsWouldHaveTimedOut() {
+        IntStream.range(0, 500).forEach(_ -> new Search("map", true, 56, 6, 10 * MILLI));
+        drain();
+
+        assertThat(searches).filteredOn(search -> search.tookNanos < 2 * SECOND).hasSizeGreaterThan(490);
+        assertThat(searches.getFirst().answered).isTrue();
+    }
+
+    @Test
     void aBurstThatFitsInTheTimeAllowedIsAnswered() {
         IntStream.range(0, 60).forEach(_ -> new Search("app", true, 12, 4, MILLI));
         drain();

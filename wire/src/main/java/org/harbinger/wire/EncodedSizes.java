@@ -42,14 +42,13 @@ public final class EncodedSizes {
                 + (shown.hasTexts() ? textBytes(format, rows, row) : 0);
     }
 
-    /** With its best row. */
+    /** With its best row, of which the binary forms repeat only the id, unless it is rejected. Then they have it as JSON. */
     static int ofGroup(Format format, Projection shown, Rows rows, SensorGroup group) {
-        // The binary forms have a rejected best row as JSON.
-        Format rowFormat =
-                format != Format.GEOJSON && rows.label(group.best()) == Label.REJECTED ? Format.JSON : format;
-        return GROUP_BYTES
-                + (group.key() == null ? 0 : ofText(group.key()))
-                + ofRow(rowFormat, shown, rows, group.best());
+        int best = group.best();
+        int bestBytes = isBinary(format) && rows.label(best) != Label.REJECTED
+                ? ofText(rows.id(best))
+                : ofRow(isBinary(format) ? Format.JSON : format, shown, rows, best);
+        return GROUP_BYTES + (group.key() == null ? 0 : ofText(group.key())) + bestBytes;
     }
 
     /** Of a list of strings. */
@@ -68,6 +67,10 @@ public final class EncodedSizes {
         return 3 + JsonText.escapedBytes(utf8, 0, utf8.length) + 8 * pairs;
     }
 
+    private static boolean isBinary(Format format) {
+        return format == Format.BINARY || format == Format.PACKED;
+    }
+
     private static int fixedBytes(Format format, Projection shown) {
         return ROW_BYTES
                 + (format == Format.GEOJSON ? FEATURE_BYTES : 0)
@@ -83,7 +86,7 @@ public final class EncodedSizes {
     private static int textBytes(Format format, Rows rows, int row) {
         byte[] name = rows.nameUtf8(row);
         byte[] packed = rows.attributes(row).packed();
-        if (format == Format.BINARY || format == Format.PACKED) {
+        if (isBinary(format)) {
             return name.length + packed.length;
         }
         int bytes = JsonText.escapedBytes(name, 0, name.length);
