@@ -28,10 +28,12 @@ final class ExtraColumns {
     /** It spares most cells the taking apart of their names. */
     private static final Pattern MAY_NAME_ACCESS = Pattern.compile("(?i)url|header");
 
+    private static final Pattern WITH_DECIMAL_COMMA = Pattern.compile("-?\\d++,\\d++");
     private static final int MOST_NAMED = 40;
 
     private final @Nullable List<String> chosen;
     private final Set<String> kept = new LinkedHashSet<>();
+    private final Set<String> almostNumbers = new LinkedHashSet<>();
     private final Set<String> notChosen = new LinkedHashSet<>();
     private final Map<String, Long> leftOut = new LinkedHashMap<>();
 
@@ -73,6 +75,11 @@ final class ExtraColumns {
     void describe(ImportReport report) {
         if (!kept.isEmpty()) {
             report.note("Kept as attributes: %s.", CellText.printable(String.join(", ", kept), 400));
+        }
+        if (!almostNumbers.isEmpty()) {
+            report.note(
+                    "Warning: %s has numbers with a comma. They stay text, and a search that takes them as bounds leaves those sensors unchecked. Write 1.80 for 1,80.",
+                    CellText.printable(String.join(", ", almostNumbers), 400));
         }
         if (!notChosen.isEmpty()) {
             report.note("Not kept: %s.", CellText.printable(String.join(", ", notChosen), 400));
@@ -136,6 +143,9 @@ final class ExtraColumns {
             leaveOut(key, text);
         } else {
             texts.put(key, text);
+            if (WITH_DECIMAL_COMMA.matcher(text).matches()) {
+                note(almostNumbers, key);
+            }
         }
     }
 

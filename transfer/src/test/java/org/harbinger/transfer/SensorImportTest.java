@@ -180,6 +180,13 @@ class SensorImportTest {
     }
 
     @Test
+    void aThresholdWithADecimalCommaIsNamed() throws IOException {
+        assertThat(desk.load("id;lat;lon;warning_m;river\na;50,93877;6,96;1,80;Rhein, Köln")
+                        .summary())
+                .contains("Warning: warning_m has numbers with a comma");
+    }
+
+    @Test
     void otherColumnsAreKeptOrNamedInTheSummary() throws IOException {
         assertThat(desk.load("id,lat,lon,Step free,zone,story,\na,1,2,yes,A," + "x".repeat(300) + ",9")
                         .summary())

@@ -8,6 +8,7 @@ import java.util.OptionalDouble;
 import java.util.SplittableRandom;
 import org.harbinger.api.PushedReading;
 import org.harbinger.gateway.mqtt.MqttBridge.Undated;
+import org.harbinger.knownbugs.KnownBug;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -155,6 +156,24 @@ class IntakeTest {
         bridge.rest();
 
         assertThat(bridge.coverages.getLast().sinceMillis() >= publishedMillis).isEqualTo(breaks);
+    }
+
+    /** A site's broker sends its retained message again at each connection. A device's heartbeat is the very same packet. */
+    @Test
+    @KnownBug(
+            value = "nothing tells a replay from a heartbeat: journal/bugs/replayed-retained-message.md",
+            failsWith = "the replay")
+    void aMessageThatAnotherBrokerSendsAgainIsNotDatedAsNew() throws InterruptedException {
+        bridge.rest();
+        bridge.publish("bays/a", "1");
+        bridge.rest();
+        bridge.clock.advance(3_600_000);
+        bridge.rest();
+
+        bridge.publish("bays/a", "1");
+        bridge.rest();
+
+        assertThat(bridge.saved).as("the replay").hasSize(1);
     }
 
     private long doubtMillis(String sensor) throws InterruptedException {
