@@ -67,6 +67,7 @@ public final class Directory implements Registry {
     private final Handover handover;
     private final Resolver resolver;
     private final SensorWriter sensors;
+    private final SensorRestorer restorer;
     private final ModelWriter models;
     private final PushWriter pushes;
     private final Reconciler reconciler;
@@ -103,6 +104,7 @@ public final class Directory implements Registry {
                 new Assumptions(versions, clock),
                 metadataWriter,
                 host.background());
+        this.restorer = new SensorRestorer(sensors, resolver, new Assumptions(versions, clock), metadata);
         this.models = new ModelWriter(resolver, sensors, shards, metadataWriter, host.background());
         this.pushes = new PushWriter(host, partitions, shards, handover, metadata, clock);
         this.reconciler = new Reconciler(host, clock, partitions, shards, metadata);
@@ -324,7 +326,7 @@ public final class Directory implements Registry {
     private CompletableFuture<List<Outcome>> restore(
             List<BackedUp> rows, boolean own, Topology topology, RetryDeadline deadline) {
         boolean uploads = !versions.has(ClusterVersion.RELEASE_0_6);
-        return sensors.restore(rows, own, topology.cluster().getSeqFloor(), deadline)
+        return restorer.restore(rows, own, topology.cluster().getSeqFloor(), deadline)
                 .thenCompose(saved -> {
                     Map<String, BackedUp> present = new LinkedHashMap<>();
                     for (int i = 0; uploads && i < rows.size(); i++) {
@@ -398,7 +400,7 @@ public final class Directory implements Registry {
             versions.require(ClusterVersion.RELEASE_0_6);
             requireRestore(topology);
             BulkRows.requireBatch(caps.size());
-            return sensors.cap(caps, deadline).thenAccept(done -> done.forEach(Outcome::savedOrThrow));
+            return restorer.cap(caps, deadline).thenAccept(done -> done.forEach(Outcome::savedOrThrow));
         }));
     }
 

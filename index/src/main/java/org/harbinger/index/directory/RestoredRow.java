@@ -37,11 +37,12 @@ record RestoredRow(BackedUp line, Found found, boolean own, long seqFloor, Topol
         return own ? dated : Assumptions.giving(dated, DefaultedField.ALL);
     }
 
-    /** Whether the backup's cluster reads it through a gateway that it is not behind here. */
+    /** Whether the backup's cluster reads it through a gateway that it was not imported behind here. An earlier restore may know better. */
     boolean hasAnotherGatewayHere() {
         Registered present = found.sensor();
         return !own
                 && present != null
+                && found.row().getAssumed().getRegisteredAtMs() != 0
                 && !present.sensor().gateway().equals(line.sensor().gateway());
     }
 

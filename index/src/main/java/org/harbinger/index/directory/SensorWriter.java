@@ -3,7 +3,6 @@ package org.harbinger.index.directory;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -13,7 +12,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -27,7 +25,6 @@ import org.harbinger.cluster.Versions;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Precondition;
 import org.harbinger.index.calls.RetryDeadline;
-import org.harbinger.index.calls.Ticket;
 import org.harbinger.index.calls.WriteOrder;
 import org.harbinger.index.directory.BulkRows.Outcome;
 import org.harbinger.index.directory.Registry.Change;
@@ -46,11 +43,8 @@ import org.harbinger.index.metadata.Tickets;
 import org.harbinger.index.metadata.Tickets.Admission;
 import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.metadata.wire.WriteStamp;
-import org.harbinger.index.shard.ReadCaps;
 import org.harbinger.index.shard.wire.Registration;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Registers, changes and removes sensors: reads each row, records the write on the condition that no other has been
@@ -58,8 +52,7 @@ import org.slf4j.LoggerFactory;
  * the other write has a later ticket: see {@link WriteOrder}.
  */
 final class SensorWriter {
-    private static final Logger LOG = LoggerFactory.getLogger(SensorWriter.class);
-    private static final String CONTENDED = "others keep changing the same sensor";
+    static final String CONTENDED = "others keep changing the same sensor";
 
     private static final long NO_VERSION = -1;
 
@@ -78,7 +71,7 @@ final class SensorWriter {
      * @param room what that needs
      * @param assumesNone whether it is right only if no sensor has the id, even in a backup that has yet to be restored
      */
-    private record Plan(Outcome outcome, @Nullable Intent intent, HeapRoom room, boolean assumesNone) {
+    record Plan(Outcome outcome, @Nullable Intent intent, HeapRoom room, boolean assumesNone) {
         /** For a row that is left alone, even by the stamp. */
         static final Plan PASSED_OVER =
                 new Plan(Outcome.of(new Saved(Change.UNCHANGED, NO_VERSION)), null, HeapRoom.NONE);
@@ -181,13 +174,13 @@ final class SensorWriter {
     }
 
     /** One call, over all of its rounds, which follow one another. */
-    private final class Call {
-        private final RetryDeadline deadline;
+    final class Call {
+        final RetryDeadline deadline;
         /** For each id whose intent has been sent, the epoch that the first would have given its row. */
         private final Map<String, Long> intended = new HashMap<>();
 
         private final Supplier<CompletableFuture<Admission>> admission;
-        private final boolean isUnordered;
+        final boolean isUnordered;
 
         /** For writes that undo no other. They give way to none, and leave each row's stamp as it is. */
         Call(RetryDeadline deadline) {
@@ -288,32 +281,6 @@ final class SensorWriter {
         return Plan.of(found, intent.build(), HeapRoom.NONE);
     }
 
-    /** Lowers the read caps of ids, or those of their tombstones if they are not registered. */
-    CompletableFuture<List<Outcome>> cap(Map<String, Integer> caps, RetryDeadline deadline) {
-        Call call = new Call(deadline);
-        return deadline.untilAll(
-                List.copyOf(caps.keySet()),
-                CONTENDED,
-                open -> resolver.resolve(open, false, deadline)
-                        .thenCompose(found -> tryAll(
-                                found,
-                                found.stream()
-                                        .map(one -> planWithCap(
-                                                one, caps.getOrDefault(one.row().getId(), ReadCaps.NONE)))
-                                        .toList(),
-                                call)));
-    }
-
-    private static Plan planWithCap(Found found, int cap) {
-        int known = found.carried().getReadCap();
-        if (ReadCaps.lower(known, cap) == known) {
-            return Plan.PASSED_OVER;
-        }
-        Intent.Builder intent = found.rewritten().getIntent().toBuilder();
-        intent.getSensorBuilder().getOwedBuilder().setReadCap(cap);
-        return Plan.of(found, intent.build(), HeapRoom.NONE);
-    }
-
     private CompletableFuture<Saved> changeBy(
             String id, int givenFields, BiFunction<Registered, Found, Plan> planner, RetryDeadline deadline) {
         Call call = new Call(deadline, 1);
@@ -333,94 +300,6 @@ final class SensorWriter {
                                     .orElseThrow(() -> RetryDeadline.notYet(CONTENDED))
                                     .savedOrThrow());
                 }));
-    }
-
-    /**
-     * Saves those of a backup's sensors that are not registered, and that no later write has removed. One whose share of its device
-     * has gone to others since the backup comes back without a budget, so that it does not stop the restore.
-     */
-    CompletableFuture<List<Outcome>> restore(
-            List<BackedUp> sensors, boolean own, long seqFloor, RetryDeadline deadline) {
-        return restoreAsTheyAre(sensors, own, seqFloor, deadline)
-                .thenCompose(outcomes -> againIfRefused(ShareClaims.PARAMETER, sensors, outcomes, crowdedOut -> {
-                    crowdedOut.forEach(one -> LOG.warn(
-                            "Restoring sensor {} with reads_per_hour 0, since its device has no room",
-                            one.sensor().id()));
-                    return restoreAsTheyAre(
-                            crowdedOut.stream().map(BackedUp::withoutShare).toList(), own, seqFloor, deadline);
-                }));
-    }
-
-    /**
-     * A later write that has removed a sensor stands. So does one that has changed it, but the sensor still needs what that write left
-     * out. Completing it undoes no write, so that takes no place in their order.
-     */
-    private CompletableFuture<List<Outcome>> restoreAsTheyAre(
-            List<BackedUp> sensors, boolean own, long seqFloor, RetryDeadline deadline) {
-        return restoreBy(new Call(deadline, sensors.size()), sensors, own, seqFloor)
-                .thenCompose(outcomes -> againIfRefused(
-                        Ticket.HEADER,
-                        sensors,
-                        outcomes,
-                        overtaken -> restoreBy(new Call(deadline), overtaken, own, seqFloor)));
-    }
-
-    private CompletableFuture<List<Outcome>> restoreBy(Call call, List<BackedUp> sensors, boolean own, long seqFloor) {
-        boolean joins = assumptions.versions().has(ClusterVersion.RELEASE_0_6);
-        return call.deadline.untilAll(
-                sensors,
-                CONTENDED,
-                open -> resolver.resolve(
-                                open.stream().map(one -> one.sensor().id()).toList(), joins, call.deadline)
-                        .thenCompose(found -> tryRestoring(
-                                IntStream.range(0, open.size())
-                                        .mapToObj(i -> new RestoredRow(
-                                                open.get(i),
-                                                found.get(i),
-                                                own,
-                                                seqFloor,
-                                                metadata.topology(),
-                                                assumptions))
-                                        .toList(),
-                                call)));
-    }
-
-    private CompletableFuture<List<Optional<Outcome>>> tryRestoring(List<RestoredRow> rows, Call call) {
-        Map<String, String> left = rows.stream()
-                .filter(RestoredRow::hasAnotherGatewayHere)
-                .map(row -> row.line().sensor())
-                .collect(Collectors.toMap(Sensor::id, Sensor::gateway));
-        List<Found> found =
-                rows.stream().map(RestoredRow::withAssumptionsSettled).toList();
-        List<Plan> plans = rows.stream()
-                .map(row -> call.isUnordered && row.found().sensor() == null ? Plan.PASSED_OVER : plan(row))
-                .toList();
-        return noteStrays(left, metadata.topology(), call.deadline).thenCompose(_ -> tryAll(found, plans, call));
-    }
-
-    /** The {@code outcomes}, with those of a second try in place of the refusals for {@code parameter}. */
-    private static CompletableFuture<List<Outcome>> againIfRefused(
-            String parameter,
-            List<BackedUp> sensors,
-            List<Outcome> outcomes,
-            Function<List<BackedUp>, CompletableFuture<List<Outcome>>> secondTry) {
-        List<BackedUp> refused = IntStream.range(0, sensors.size())
-                .filter(i -> isRefusedFor(parameter, outcomes.get(i)))
-                .mapToObj(sensors::get)
-                .toList();
-        if (refused.isEmpty()) {
-            return CompletableFuture.completedFuture(outcomes);
-        }
-        return secondTry.apply(refused).thenApply(again -> {
-            Iterator<Outcome> next = again.iterator();
-            return outcomes.stream()
-                    .map(first -> isRefusedFor(parameter, first) ? next.next() : first)
-                    .toList();
-        });
-    }
-
-    private static boolean isRefusedFor(String parameter, Outcome outcome) {
-        return outcome.refusal() != null && parameter.equals(outcome.refusal().parameter());
     }
 
     /** What {@link #put} would do. */
@@ -472,7 +351,7 @@ final class SensorWriter {
     }
 
     /** Carries out the plan for each row that was found; gives no result where that has changed since. */
-    private CompletableFuture<List<Optional<Outcome>>> tryAll(List<Found> found, List<Plan> plans, Call call) {
+    CompletableFuture<List<Optional<Outcome>>> tryAll(List<Found> found, List<Plan> plans, Call call) {
         return call.admission.get().thenComposeAsync(admission -> tryAll(found, plans, admission, call), background);
     }
 
@@ -586,7 +465,7 @@ final class SensorWriter {
     }
 
     /** {@code left} gives the gateway that each id is no longer behind. */
-    private CompletableFuture<?> noteStrays(Map<String, String> left, Topology topology, RetryDeadline deadline) {
+    CompletableFuture<?> noteStrays(Map<String, String> left, Topology topology, RetryDeadline deadline) {
         return left.isEmpty()
                         || !assumptions.versions().has(ClusterVersion.RELEASE_0_6)
                         || StraySensors.leaving(left, topology).isEmpty()
@@ -664,14 +543,5 @@ final class SensorWriter {
                                 Registrations.intentFor(sensor),
                                 HeapRoom.of(old == null ? null : old.sensor(), sensor))
                         .assumingNone(old == null && DefaultedField.anyLeftOutBy(write));
-    }
-
-    private static Plan plan(RestoredRow restored) {
-        Found found = restored.found();
-        Intent intent = restored.intent();
-        return intent == null || found.sensor() == null
-                ? Plan.of(found, intent, intent == null ? HeapRoom.NONE : HeapRoom.LASTING)
-                : new Plan(
-                        Outcome.of(new Saved(Change.UNCHANGED, found.row().getEpoch() + 1L)), intent, HeapRoom.LASTING);
     }
 }

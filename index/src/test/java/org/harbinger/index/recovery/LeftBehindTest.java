@@ -14,12 +14,17 @@ import org.harbinger.knownbugs.KnownBug;
 import org.harbinger.sim.SimDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Servers that a recovery has left behind start or wake again. Only an earlier release can have left most of them behind, so those use version 9. */
+/**
+ * Servers that a recovery has left behind start or wake again. At version 9 it may have gone on from one server of five. Today's
+ * servers spare one absent holder, since nothing goes on from fewer than two, so those cases have two survivors.
+ */
 class LeftBehindTest {
     private TestCluster cluster = TestCluster.upgradedFrom(9, 1, 5);
     private List<Sensor> sensors = cluster.register(20);
+    private List<String> survivors = List.of("s4");
 
     @Test
     void shouldHaveGatewaysRefuseTheOldCluster() {
@@ -59,11 +64,13 @@ class LeftBehindTest {
         assertThat(sensorsReadAfter(5)).isZero();
     }
 
-    @Test
-    void shouldLetTheOldClusterReadNothingThroughGatewaysThatHaveRestarted() {
-        List<String> lost = lose(4);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldLetTheOldClusterReadNothingThroughGatewaysThatHaveRestarted(boolean today) {
+        int left = useVersion(today);
+        List<String> lost = lose(left);
         recover(lost);
-        cluster.machine("s4").losePower();
+        survivors.forEach(server -> cluster.machine(server).losePower());
         TestCluster.GATEWAYS.forEach(id -> cluster.gateway(id).crash());
         TestCluster.GATEWAYS.forEach(cluster::startGateway);
 
@@ -73,19 +80,20 @@ class LeftBehindTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {3, 4})
-    void shouldMakeLostServersWaitThatWereOnlyPaused(int paused) {
+    @CsvSource({"false, 3", "false, 4", "true, 2", "true, 3"})
+    void shouldMakeLostServersWaitThatWereOnlyPaused(boolean today, int paused) {
+        int left = useVersion(today);
         cluster.settle();
-        List<String> lost = cluster.running().subList(0, 4);
+        List<String> lost = cluster.running().subList(0, left);
         lost.subList(0, paused).forEach(server -> cluster.machine(server).pause());
-        lost.subList(paused, 4).forEach(server -> cluster.machine(server).crash());
-        cluster.sim.network().isolate(cluster.machine("s4")); // Or its frames would wait for them.
+        lost.subList(paused, left).forEach(server -> cluster.machine(server).crash());
+        cutOffSurvivors(); // Or its frames would wait for them.
         recover(lost);
-        cluster.machine("s4").losePower();
+        survivors.forEach(server -> cluster.machine(server).losePower());
         cluster.sim.network().heal();
 
         lost.subList(0, paused).forEach(server -> cluster.machine(server).resume());
-        lost.subList(paused, 4).forEach(cluster::start);
+        lost.subList(paused, left).forEach(cluster::start);
 
         CompletableFuture<?> write = cluster.registry().delete("d0");
         for (int look = 0; look < 20; look++) {
@@ -93,20 +101,22 @@ class LeftBehindTest {
             cluster.runSeconds(1);
         }
         cluster.refusal(write);
-        MetadataWaits.assertWaitsFor(cluster, "s4, which does not answer");
-        startAfter(cluster, List.of("s4"), 0);
+        assertWaitsForSurvivors();
+        startAfter(cluster, survivors, 0);
         cluster.settle();
         cluster.assertHolds(sensors);
     }
 
-    @Test
-    void shouldMakeLostServersWaitThatRestartSoonAfterWaking() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldMakeLostServersWaitThatRestartSoonAfterWaking(boolean today) {
+        int left = useVersion(today);
         cluster.settle();
-        List<String> lost = cluster.running().subList(0, 4);
+        List<String> lost = cluster.running().subList(0, left);
         lost.forEach(server -> cluster.machine(server).pause());
-        cluster.sim.network().isolate(cluster.machine("s4"));
+        cutOffSurvivors();
         recover(lost);
-        cluster.machine("s4").losePower();
+        survivors.forEach(server -> cluster.machine(server).losePower());
         cluster.sim.network().heal();
 
         lost.forEach(server -> cluster.machine(server).resume());
@@ -115,7 +125,7 @@ class LeftBehindTest {
 
         assertThat(cluster.completeIds("s0")).isEmpty();
         cluster.refusal(cluster.registry().delete("d0"));
-        MetadataWaits.assertWaitsFor(cluster, "s4, which does not answer");
+        assertWaitsForSurvivors();
     }
 
     @Test
@@ -123,6 +133,7 @@ class LeftBehindTest {
             value = "they have the same disks and messages as a majority that has lost one server",
             failsWith = "a complete answer with the removed sensor")
     void shouldGiveNoOutdatedAnswerFromLostServersThatKeptRunningWhileCutOff() {
+        useTodaysVersion();
         cluster.settle();
         List<String> lost = cluster.running().subList(0, 4);
         cluster.sim.network().isolate(cluster.machine("s4"));
@@ -172,6 +183,37 @@ class LeftBehindTest {
         }
     }
 
+    /** Gives the number of servers that are left behind. */
+    private int useVersion(boolean today) {
+        if (today) {
+            useTodaysVersion();
+            survivors = List.of("s3", "s4");
+        }
+        return cluster.running().size() - survivors.size();
+    }
+
+    private void cutOffSurvivors() {
+        if (survivors.size() == 1) {
+            cluster.sim.network().isolate(cluster.machine("s4"));
+            return;
+        }
+        for (String server : cluster.running()) {
+            for (String survivor : survivors.contains(server) ? List.<String>of() : survivors) {
+                cluster.sim.network().cut(cluster.machine(survivor), cluster.machine(server));
+                cluster.sim.network().cut(cluster.machine(server), cluster.machine(survivor));
+            }
+        }
+    }
+
+    private void assertWaitsForSurvivors() {
+        if (survivors.size() == 1) {
+            MetadataWaits.assertWaitsFor(cluster, "s4, which does not answer");
+        } else {
+            assertThat(cluster.status().groups().getFirst().leader()).isEmpty();
+            assertThat(cluster.status().problems().getFirst().action()).startsWith("Start s3 and s4 again");
+        }
+    }
+
     private void useTodaysVersion() {
         cluster = new TestCluster(1, 5);
         sensors = cluster.register(20);
@@ -186,7 +228,7 @@ class LeftBehindTest {
     }
 
     private void recover(List<String> lost) {
-        Minorities.recoverAsEarlierRelease(cluster, lost, "new hash");
+        Minorities.recoverAsEarlierRelease(cluster.sim, cluster.node(survivors.getFirst()), lost, "new hash");
     }
 
     private List<String> paused() {

@@ -18,6 +18,7 @@ import org.harbinger.index.TestCluster;
 import org.harbinger.index.TokenHolder;
 import org.harbinger.index.directory.Registry.Registered;
 import org.harbinger.index.metadata.Topology;
+import org.harbinger.knownbugs.KnownBug;
 import org.harbinger.sim.Machine;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -147,19 +148,22 @@ class ReturningLostServerTest {
         cluster.assertHolds(sensors);
     }
 
-    @Test
-    void shouldAcknowledgeNothingToTheNewTokenOfASurvivorWhoseCopiesHadAllBeenReplaced() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldAcknowledgeNothingToTheNewTokenOfASurvivorWhoseCopiesHadAllBeenReplaced(boolean today) {
+        useVersion(today);
         writeBesideAReplacedSurvivor();
     }
 
     /** At version 10, four servers spare one holder, since no release that speaks it recovers from a minority. */
-    private void useTheEarlierReleasesVersion() {
-        cluster = TestCluster.upgradedFrom(9, 1, 3);
-        sensors = new ArrayList<>(cluster.register(120));
+    private void useVersion(boolean today) {
+        if (!today) {
+            cluster = TestCluster.upgradedFrom(9, 1, 3);
+            sensors = new ArrayList<>(cluster.register(120));
+        }
     }
 
     private void writeBesideAReplacedSurvivor() {
-        useTheEarlierReleasesVersion();
         cluster.start("s3");
         cluster.settle();
         String survivor =
@@ -222,13 +226,14 @@ class ReturningLostServerTest {
     }
 
     /** It was given the metadata after the cluster's creation, and had lost it again. */
-    @Test
-    void shouldAcknowledgeNothingToTheNewTokenOfASurvivorThatHeldTheMetadataOnlyForAWhile() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldAcknowledgeNothingToTheNewTokenOfASurvivorThatHeldTheMetadataOnlyForAWhile(boolean today) {
+        useVersion(today);
         writeBesideASurvivorThatHeldTheMetadataForAWhile();
     }
 
     private void writeBesideASurvivorThatHeldTheMetadataForAWhile() {
-        useTheEarlierReleasesVersion();
         cluster.await(cluster.admin().changeSettings(settings -> settings.withReplicas(3, 3)));
         List.of("s3", "s4").forEach(cluster::start);
         cluster.settle();
@@ -251,12 +256,24 @@ class ReturningLostServerTest {
 
     @Test
     void shouldLoseNoWriteWithTheOldTokenBesideASurvivorWhoseCopiesHadAllBeenReplaced() {
+        useVersion(false);
+        writerMovesOn = false;
+        writeBesideAReplacedSurvivor();
+    }
+
+    /** The survivor was down when the upgrade was finalized, so release 0.4.0 still opens its folder. */
+    @Test
+    @KnownBug(
+            value = "the others spare one holder: journal/bugs/old-release-recovers-alone.md",
+            failsWith = "could not find the following elements.*id=late")
+    void shouldLoseNoWriteIfAnEarlierReleaseRecoversOneServerOfAFinalizedCluster() {
         writerMovesOn = false;
         writeBesideAReplacedSurvivor();
     }
 
     @Test
     void shouldLoseNoWriteWithTheOldTokenBesideASurvivorThatHeldTheMetadataOnlyForAWhile() {
+        useVersion(false);
         writerMovesOn = false;
         writeBesideASurvivorThatHeldTheMetadataForAWhile();
     }

@@ -2,16 +2,24 @@ package org.harbinger.index.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.harbinger.api.Kind;
 import org.harbinger.api.PushedReading;
 import org.harbinger.api.Sensor;
 import org.harbinger.api.SensorDraft;
 import org.harbinger.api.SensorWrite;
+import org.harbinger.core.forecast.model.Fitter;
+import org.harbinger.core.forecast.model.Habits;
+import org.harbinger.core.forecast.model.History;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.calls.Precondition;
 import org.harbinger.index.calls.RequestArrival;
 import org.harbinger.index.directory.BackedUp;
+import org.harbinger.index.directory.Registry;
 import org.harbinger.index.directory.Registry.BulkResult;
 import org.harbinger.index.directory.Registry.Registered;
 import org.junit.jupiter.api.Test;
@@ -130,6 +138,30 @@ class RegisteredBeforeRestoreTest {
         backup.restoreInto(next);
 
         assertThat(get("a").sensor()).isEqualTo(dock("a"));
+    }
+
+    @Test
+    void aHistoryThatWasUploadedHereKeepsItsHabitsUnderTheBackupsLaterReading() {
+        long nowMillis = old.sim.nowMillis();
+        old.await(old.registry().push(List.of(PushedReading.of("c", 12, nowMillis - 1_001)), ""));
+        Backup pushed = Backup.of(old);
+        long[] times = LongStream.range(0, 300)
+                .map(n -> nowMillis - 600_000 * (400 - n))
+                .toArray();
+        History history = History.ofSamples(
+                times, IntStream.range(0, 300).mapToDouble(n -> n % 7).toArray());
+        byte[] model = Fitter.train(Kind.BIKE_DOCK, List.of(history), Fitter.Effort.QUICK, 1)
+                .fitSensor(history);
+        put(bare("c"));
+        next.await(next.registry().putModel(new Registry.ModelUpload("c", ByteString.copyFrom(model))));
+        byte[] habits = Habits.alone(Kind.BIKE_DOCK, get("c").model().toByteArray());
+
+        pushed.restoreInto(next);
+
+        byte[] joined = get("c").model().toByteArray();
+        assertThat(get("c").reading().value()).isEqualTo(12);
+        assertThat(Habits.lastValue(Kind.BIKE_DOCK, joined).value()).isEqualTo(12);
+        assertThat(Habits.alone(Kind.BIKE_DOCK, joined)).isEqualTo(habits);
     }
 
     @Test

@@ -2,6 +2,7 @@ package org.harbinger.index.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -274,6 +275,21 @@ class ReturningClusterTest {
         demandFor(200, this::demandOfNext);
 
         assertThat(contactsInTheWorstHour()).isLessThanOrEqualTo(30);
+    }
+
+    @Test
+    void shouldReadASensorThatOnlyAnOlderBackupHasBehindASilentGateway() {
+        List<BackedUp> older = backup;
+        Sensor moved = Sensor.of(DOCK.id(), DOCK.kind(), "south", DOCK.lat(), DOCK.lon());
+        backup = List.of(new BackedUp(moved, null, 0, false, ByteString.EMPTY));
+        takeOver(stated);
+        backup = older;
+        takeOver(stated);
+        int before = contacts().size();
+
+        demandFor(600, this::demandOfNext);
+
+        assertThat(contacts()).hasSizeGreaterThan(before);
     }
 
     /** A rescue's file has the pause, and the regular backup that completes it is from before. The gateway may have been here already. */
