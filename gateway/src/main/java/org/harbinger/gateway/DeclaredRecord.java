@@ -21,6 +21,7 @@ final class DeclaredRecord {
     static Optional<Senml.Resolved> in(JsonNode root, ReplyFormat format) throws Unusable {
         JsonPointer path = format.valuePath();
         if (path == null
+                || path.matches()
                 || !VALUE_LABELS.contains(path.last().getMatchingProperty())
                 || root.at(path).isMissingNode()
                 || path.head().matches()

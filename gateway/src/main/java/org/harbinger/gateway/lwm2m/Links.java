@@ -65,8 +65,8 @@ final class Links {
         }
         Map<Integer, Integer> versions = new HashMap<>();
         for (Link link : links) {
-            Matcher object =
-                    OBJECT.matcher(link.target.startsWith(root) ? link.target.substring(root.length()) : link.target);
+            Matcher object = OBJECT.matcher(
+                    link.target.startsWith(root + "/") ? link.target.substring(root.length()) : link.target);
             String version = link.attributes.get("ver");
             if (version != null && object.matches() && Integer.parseInt(object.group(1)) <= 0xffff) {
                 versions.merge(
