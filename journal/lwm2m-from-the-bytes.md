@@ -50,4 +50,4 @@ Version 1.1 does not say whether SenML names have the alternate path, and 1.2 sa
 
 ## Left
 
-No physical device was tried. Nor was a device that changes its address under a connection id. Registrations are still lost at a restart.
+No physical device was tried. Nor was any LwM2M client but Leshan's and our scripted ones. Registrations are still lost at a restart.

@@ -224,6 +224,21 @@ class OddDevicesTest {
     }
 
     @Test
+    void aDeviceWithAConnectionIdIsReadAtItsNewAddress() throws Exception {
+        ScriptedDevice device = device();
+        String location =
+                device.ask(device.post("rd", "lwm2m=1.1", LINKS)).getOptions().getLocationPathString();
+        InetSocketAddress before = device.connector.getAddress();
+        while (device.connector.getAddress().equals(before)) {
+            device.connector.stop();
+            device.connector.start();
+        }
+
+        assertThat(device.ask(device.post(location, "", "")).getCode()).isEqualTo(CHANGED);
+        assertThat(read(device, "a", VALUES)).isEqualTo(Reply.fresh(11.5));
+    }
+
+    @Test
     void noDatagramEndsASession() throws Exception {
         ScriptedDevice device = registered("lwm2m=1.1");
         Random random = new Random(1);

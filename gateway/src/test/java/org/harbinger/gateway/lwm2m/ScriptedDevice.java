@@ -41,6 +41,7 @@ final class ScriptedDevice implements AutoCloseable {
                 .set(DtlsConfig.DTLS_ROLE, DtlsConfig.DtlsRole.CLIENT_ONLY)
                 .set(DtlsConfig.DTLS_RECOMMENDED_CIPHER_SUITES_ONLY, false)
                 .set(DtlsConfig.DTLS_CIPHER_SUITES, List.of(suite))
+                .set(DtlsConfig.DTLS_CONNECTION_ID_LENGTH, 0)
                 .set(DtlsConfig.DTLS_RECEIVER_THREAD_COUNT, 1)
                 .set(DtlsConfig.DTLS_CONNECTOR_THREAD_COUNT, 1);
         DtlsConnectorConfig.Builder config = DtlsConnectorConfig.builder(configuration)
