@@ -77,7 +77,7 @@ final class ChunkCopies {
         this.replicas = replicas;
         this.topology = topology;
         this.files = new ChunkFiles(host, this::tend);
-        this.room = new DiskRoom(host.disk(), files);
+        this.room = new DiskRoom(host.clock(), host.disk(), files);
         this.holders = new Holders(rpc);
         this.backlog = new Backlog(host, holders, replicas, topology, files);
         this.left = new LeftFiles(host, holders, topology, files);

@@ -38,7 +38,7 @@ public final class FeedLog {
     /** The count of {@link ChunkFiles#lackingNotes} at which it last had nothing to copy. Any thread. */
     private volatile long wholeAtNotes = -1;
 
-    private long chunkBytes;
+    private volatile long chunkBytes;
     private Records open = new Records();
     private long openedAtMillis;
     private long clock;
@@ -169,6 +169,11 @@ public final class FeedLog {
     private void list(Stream<Chunk> kept) {
         chunks = kept.sorted(Comparator.comparingLong(Chunk::getLast)).toList();
         chunkBytes = chunks.stream().mapToLong(Chunk::getSizeBytes).sum();
+    }
+
+    /** The size of its sealed chunks. Any thread. */
+    public long chunkBytes() {
+        return chunkBytes;
     }
 
     /** Any thread. */

@@ -4,7 +4,7 @@ import org.harbinger.index.feed.wire.Limits;
 import org.harbinger.index.metadata.Settings;
 
 /** How much of its feed a shard keeps. */
-final class Retention {
+public final class Retention {
     /** The setting is for a shard of up to this many sensors. A larger one has more in proportion. */
     private static final int USUAL_SENSORS = 25_000;
 
@@ -15,11 +15,15 @@ final class Retention {
 
     private Retention() {}
 
+    public static long keptBytes(Settings settings, int sensors) {
+        return settings.feedShardMb() * 1_000_000L / USUAL_SENSORS * Math.max(sensors, USUAL_SENSORS);
+    }
+
     static Limits stated(Settings settings, int sensors, long nowMillis) {
         return Limits.newBuilder()
                 .setAtMs(nowMillis)
                 .setKeepMs(settings.feedHours() * 3_600_000L)
-                .setKeepBytes(settings.feedShardMb() * 1_000_000L / USUAL_SENSORS * Math.max(sensors, USUAL_SENSORS))
+                .setKeepBytes(keptBytes(settings, sensors))
                 .build();
     }
 

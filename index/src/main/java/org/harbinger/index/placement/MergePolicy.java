@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.harbinger.api.Kind;
+import org.harbinger.index.feed.Retention;
 import org.harbinger.index.metadata.ShardRange;
 import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.metadata.wire.Entry;
@@ -80,6 +81,9 @@ final class MergePolicy {
                 .filter(ReplicaReport::getInStorm)
                 .map(ReplicaReport::getGroup)
                 .collect(Collectors.toSet());
+        Map<Long, Long> feedBytes = heartbeats.stream()
+                .flatMap(server -> server.getReplicasList().stream())
+                .collect(Collectors.toMap(ReplicaReport::getGroup, ReplicaReport::getFeedBytes, Math::max));
         for (Kind kind : topology.kinds()) {
             List<GroupEntry> shards = topology.shardsOf(kind.name()).stream()
                     .map(ShardRange::group)
@@ -94,7 +98,13 @@ final class MergePolicy {
                 GroupEntry lower = shards.get(i - 1);
                 GroupEntry donor = shards.get(i);
                 int moving = layout.load(donor).sensors();
+                // One small shard may keep only half as much of the feed as two.
+                boolean keepsFeed =
+                        feedBytes.getOrDefault(lower.getId(), 0L) + feedBytes.getOrDefault(donor.getId(), 0L)
+                                <= Retention.keptBytes(
+                                        topology.settings(), layout.load(lower).sensors() + moving);
                 if (moving <= MOST_DONOR_SENSORS
+                        && keepsFeed
                         && layout.load(lower).sensors() + moving < most
                         && Members.isSameSet(lower.getWantedList(), donor.getWantedList())
                         && lower.getWanted(0).equals(donor.getWanted(0))

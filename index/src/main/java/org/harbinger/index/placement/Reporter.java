@@ -181,6 +181,7 @@ public final class Reporter {
                 ShardInfo info = shard.ownInfo();
                 report.setSensors(info.getSensors())
                         .setToCell(info.getToCell())
+                        .setFeedBytes(shard.feed().chunkBytes())
                         .setQueriesPerS((float) rate.queries().perSecond())
                         .setRecentQueriesPerS((float) rate.recentQueries().perSecond())
                         .setCores((float) (rate.cpuNanos().perSecond() / 1e9))

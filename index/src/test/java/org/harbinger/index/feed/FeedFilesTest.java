@@ -180,6 +180,48 @@ class FeedFilesTest {
         assertThat(reader.names()).hasSizeBetween(city.pushed.size() / 2, city.pushed.size() - 1);
     }
 
+    @Test
+    void aFileThatTakesAllTheRoomLeavesMostOfTheFeed() {
+        TestCluster cluster = new TestCluster(10, 1);
+        FeedCity city = withLongIds(cluster);
+        IntStream.range(0, 10).forEach(_ -> pushRound(city));
+        cluster.runSeconds(20);
+
+        for (int second = 0; second < 7_500; second += 10) {
+            cluster.machine("s0")
+                    .disk()
+                    .setSizeBytes(cluster.machine("s0").disk().usedBytes());
+            cluster.runSeconds(10);
+        }
+        cluster.machine("s0").disk().setSizeBytes(1_000_000_000);
+        cluster.runSeconds(40);
+
+        assertThat(city.reader(null).catchUp().names().size()).isGreaterThan(city.pushed.size() * 55 / 100);
+    }
+
+    @Test
+    void shardsDoNotMergeIfOneCouldNotKeepTheFeedOfBoth() {
+        TestCluster cluster = new TestCluster(11, 1);
+        FeedCity city = new FeedCity(cluster, 0);
+        Random random = new Random(11);
+        IntStream.range(0, 800).forEach(n -> city.sensors.add(TestCluster.sensor("d".repeat(110) + n, random)));
+        cluster.await(cluster.registry().putAll(city.sensors));
+        cluster.settle();
+        TestCluster.GATEWAYS.forEach(gateway -> cluster.gateway(gateway).crash());
+        cluster.await(cluster.admin().changeSettings(old -> old.withFeed(72, 1).withShardSensors(25_000)));
+        city.push(110);
+        cluster.machine("s0").crash();
+        cluster.start("s0");
+
+        cluster.runSeconds(750);
+
+        assertHasAcknowledged(city);
+        int shards = cluster.node().topology().shardsOf(TestCluster.KIND).size();
+        cluster.await(cluster.admin().changeSettings(old -> old.withFeed(72, 256)));
+        cluster.runSeconds(30);
+        assertThat(cluster.node().topology().shardsOf(TestCluster.KIND)).hasSizeLessThan(shards);
+    }
+
     /** The model is the set of acknowledged pushes, which come shuffled. */
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 12})
