@@ -60,4 +60,10 @@ The median 429 of the second row took 3.7 s, since 500 jobs in each line waited 
 
 - Wide searches with new forecasts slow one another down across loops: a tile that took 1.4 s alone took about 6 s beside three others. The likely cause, which was only read, is that a shard has eight locks for its models (`ModelRows.SCRATCHES`).
 - A part that another server asks for is not called off when its caller leaves. It is one shard's work, and the long line bounds it.
-- An OGC page and a search of a kind that the server has yet to hear of also run to their end.
+- An OGC page, which may take 500 searches, stops only after the one that is under way. A search of a kind that the server has yet to hear of runs to its end.
+
+## A flood of searches beside pushes
+
+A check once saw 60,000 searches a second all but stop pushes, with five servers on six cores. That did not repeat at the 23,000 a second that could be sent here, of which 2,400 were answered.
+Every push, write and page of the feed succeeded, but the median push went from 0.1 s to 1.5 s, and the median write from 0.06 s to 1.2 s. With five servers on three cores, one push of 58 got a 503.
+The state loops waited for a core 13 times as long as they ran, and the query loops six times. Each server planned for all six cores. Nothing was changed, since other work on the machine hid what a change of priorities would gain.

@@ -9,6 +9,6 @@ An independent check of the limits found it on real processes (`burst_of_wide_co
 **Fix.** A job owns its steps. When it is closed they are dropped before any other step runs, and the charge lasts until then. A job also finishes one part before it begins the next, so it holds one scope and not one for each shard.
 The same mistake was in `Round`: a failed query's rows stayed in memory, uncharged, for as long as any other server had yet to reply. A failed query now lets go of them.
 
-**Test.** `WideJobsTest.anyJobEndsOrIsRefusedInTimeAndHoldsOnlyWhatItIsCharged` compares live bytes with the budget at every step. In the script, each of six bursts now gets 270 to 380 answers, and 429s for the rest.
+**Test.** `WideJobsTest.anyJobEndsOrIsRefusedInTimeAndHoldsOnlyWhatItIsCharged` compares live bytes with the budget at every step. In the script, each of six bursts now gets 170 to 380 answers, and 429s for the rest.
 
 **Cost.** None is known.

@@ -8,7 +8,7 @@ An independent check of the limits found it on real processes (`rare_top_holds_u
 
 **Fix.** `TopScope` keeps its place in the scope, and goes on in steps of 4,096 forecasts. So do the wider scope that labelling may ask for, and the estimates of a long ranking. A ranking that proves long then leaves the small line, so it does not hold up its own app either.
 
-**Tests.** `WideSearchStepsTest`, `RankingInStepsTest` and `WideJobsTest.smallJobsThatProveLongDoNotHoldUpTheSameAppsOthers`. In the script, the other app's longest search now takes 0.27 s.
+**Tests.** `WideSearchStepsTest`, `RankingInStepsTest` and `WideJobsTest.smallJobsThatProveLongDoNotHoldUpTheSameAppsOthers`. In the script, the other app's longest search now takes about 0.3 s.
 
 **Cost.** Each step selects its nearest from all that are left, so sorting a whole shard of 100,000 takes about three times the comparisons. A ranking that ends within one step does what it did.
 
@@ -16,3 +16,4 @@ An independent check of the limits found it on real processes (`rare_top_holds_u
 
 The same check once saw a search for 1,000 ids, each with its own `in_s`, take 42 s on 300,000 sensors at one point. Each of its 1,000 parts made a string of every id in the cell.
 In a cell of over 256 sensors, a part now first compares hashes that the table keeps (`SensorTable.mayHaveIdOf`). The parts are steps of one job, which the long line bounds.
+That search now takes 3.0 to 3.5 s on a busy machine. The rest is finding the cell's sensors for each part. Of 200 at once, four were answered within 4.6 s, and the others refused.

@@ -20,6 +20,7 @@ The feed had the opposite fault: a request was charged 6 MB for its whole wait, 
 
 **Another option** was to have `Bytes.reserve` charge as it grows. A refusal could then come after the headers, and so only as a reset. With a bound that is known beforehand, it is always a 429.
 
-**Test.** `PieceSizesTest` draws forms, formats, compression and the worst texts and numbers. Both scripts now get only 200s.
+**Test.** `PieceSizesTest` draws forms, formats, compression and the worst texts and numbers. `RequestTest` covers Jackson's replies. Both scripts now get only 200s.
+A server of 600 MB with 10,000 sensors of the worst texts also outlasted 40 requests at once of each form, and 300 of all together, whose readers stalled.
 
 **Cost.** A row is charged about 370 bytes where it was 256, up to one piece. A compressed tail of over 512 kB is charged 2.6 times its bound, so the very largest get a 429 on a small heap.

@@ -74,8 +74,11 @@ public final class Request {
         return caller.name;
     }
 
-    /** Charges the caller for what the handler needs to make a large reply, or refuses the request. Any thread. */
+    /** Charges the caller for what the handler needs to make a large reply. It refuses if there is no room, or the client has left. Any thread. */
     public void hold(long bytes) {
+        if (abandoned) {
+            throw hungUp();
+        }
         caller.charge.accept(bytes);
     }
 
