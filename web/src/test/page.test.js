@@ -96,6 +96,25 @@ describe("the map page", { timeout: 300_000 }, () => {
     await assertAccessible();
   });
 
+  it("allows reads only while the user has, whatever the link says", async () => {
+    const reads = page.getByLabel("May read sensors");
+    const asked = await searchesDuring(async () => {
+      await page.getByLabel("Within").selectOption("1000");
+      await page.goBack();
+      await sees("#headline", / among /);
+      await page.reload();
+      await sees("#headline", / among /);
+    });
+    assert.ok(page.url().includes("storm=") && !(await reads.isChecked()));
+    assert.ok(asked.length > 0 && asked.every((url) => url.includes("demand=none")), String(asked));
+
+    await reads.check();
+    await page.getByLabel("Within").selectOption("1000");
+    await page.goBack();
+    await page.waitForFunction("document.querySelector('#radius').value === '500'");
+    assert.ok(await reads.isChecked());
+  });
+
   it("pages through every sensor once with the same client", async () => {
     const client = new HarbingerClient(demo.servers.map(({ url }) => url));
     const ids = [];
@@ -339,11 +358,21 @@ describe("the map page", { timeout: 300_000 }, () => {
     assert.equal(await inScope(), drawn);
     const corners = await page.inputValue("#points");
     await page.locator("#map").click({ position: { x: 180, y: 180 } });
-    assert.equal(await page.inputValue("#points"), corners);
+    await page.locator("#map").press("Enter");
+    assert.deepEqual([await page.inputValue("#radius"), await page.inputValue("#points")], ["area", corners]);
+
+    await page.reload(); // The click's popup would be in the way.
+    await inScope();
+    await page.getByLabel("A click on the map adds a point").check();
+    await page.locator("#map").dblclick({ position: { x: 60, y: 200 } });
+    assert.equal((await page.inputValue("#points")).split(" ").length, 4);
+    await page.locator("#points").fill("51.5,-0.12 51.51,-0.11 51.5,-0.11 51.51,-0.12");
+    await page.locator("#points").press("Enter");
+    await sees("#warning", "the area's edges cross");
     await page.goto(link);
   });
 
-  it("offers good matches first, and makes no demand outside a demo until it may", async (context) => {
+  it("offers good matches first, and makes no demand until it may", async (context) => {
     const tab = await browser.newPage();
     context.after(() => tab.close());
     /** @type {string[]} */
@@ -571,12 +600,131 @@ describe("the map page", { timeout: 300_000 }, () => {
       await area.shows("[aria-label='Sensors, likeliest first'] li", "Unchecked 99%");
     });
 
+    it("warns of poor quality before the cluster is sure of it", async (context) => {
+      const figures = { missed: 0.36, false: 0, poller_missed: 0.01, poller_false: 0.01, unchecked: 0 };
+      const { shows } = await open(context, {
+        overview: { quality: [{ kind: "bike-dock", meets_aim: true, ...figures }] },
+      });
+      await shows("#quality[data-health=degraded]", /△ 36(\.0)?% missed/);
+    });
+
+    it("shows a lost server on a phone without scrolling", async (context) => {
+      const candidates = Array.from({ length: 40 }, (_, n) => ({ ...unread, id: `d${n}` }));
+      const { tab, shows } = await open(context, { candidates, overview: { health: "degraded" } });
+      await tab.setViewportSize({ width: 360, height: 740 });
+      await shows("#sensors li", "d39");
+      await shows("#health", "Degraded");
+      assert.ok(await tab.locator("#health").evaluate((box) => box.getBoundingClientRect().bottom < innerHeight));
+    });
+
     it("names silent gateways, and claims no saving", async (context) => {
       const { tab, shows } = await open(context, { overview: { health: "degraded", silent_gateways: ["g0", "g1"] } });
       await shows("#health-detail", "g0, g1");
       await shows("#saved-detail", "g0, g1");
       assert.equal(await tab.textContent("#saved"), "Not known");
       assert.doesNotMatch(String(await tab.textContent("#health-detail")), /Everything is served/);
+    });
+  });
+
+  describe("with shading, and a clock of its own", () => {
+    /**
+     * Opens a tab on a question, and lets `steer.tile` answer its requests for tiles.
+     * @param {import("node:test").TestContext} context
+     * @param {string} question
+     */
+    const open = async (context, question) => {
+      const tab = await browser.newPage();
+      context.after(async () => {
+        await tab.unrouteAll({ behavior: "ignoreErrors" });
+        await tab.close();
+      });
+      await tab.clock.install();
+      /** @type {{tile: (route: import("playwright-core").Route) => unknown}} */
+      const steer = { tile: (route) => route.continue() };
+      await tab.route("**/v1/tiles/**", (route) => steer.tile(route));
+      const centre = /lat=[^&]*&lon=[^&]*/.exec(page.url())?.[0];
+      await tab.goto(`${demo.servers[0].url}/#${question}&${centre}`);
+      /** Where the canvas has an opaque pixel, which only shading has. */
+      const shaded = () =>
+        tab.locator(".leaflet-sensors-pane canvas").evaluate((/** @type {HTMLCanvasElement} */ canvas) => {
+          const { data = [] } = canvas.getContext("2d")?.getImageData(0, 0, canvas.width, canvas.height) ?? {};
+          const index = data.findIndex((part, at) => at % 4 === 3 && part === 255 && at > data.length / 2) >> 2;
+          return index < 0 ? undefined : { x: index % canvas.width, y: Math.floor(index / canvas.width) };
+        });
+      /** @param {() => Promise<unknown>} holds */
+      const until = async (holds) => {
+        while (!(await holds())) await tab.clock.runFor(250);
+      };
+      await until(shaded);
+      return { tab, steer, shaded, until };
+    };
+
+    it("takes old shading down while the map moves and no tile comes", async (context) => {
+      const { tab, steer, shaded, until } = await open(context, "kind=parking-bay&gte=1&radius=city");
+      steer.tile = () => {};
+      for (let second = 0; second < 12; second++) {
+        await tab.mouse.move(800, 400);
+        await tab.mouse.down();
+        await tab.mouse.move(800 + (second % 2 ? 20 : -20), 400, { steps: 2 });
+        await tab.mouse.up();
+        await tab.clock.runFor(1000);
+        const stated = Number(/(\d+) s ago/.exec(await tab.innerText("#summary"))?.[1]);
+        assert.ok(!(await shaded()) || stated >= second, `shading of ${second} s ago is said to be ${stated} s old`);
+      }
+      assert.equal(await shaded(), undefined);
+      assert.match(await tab.innerText("#warning"), /cannot be shaded/);
+
+      steer.tile = (route) => route.continue();
+      await until(async () => (await shaded()) && (await tab.innerText("#warning")) === "");
+    });
+
+    it("fills in every tile with a quota of fewer than a screen", async (context) => {
+      const { tab, steer, until } = await open(context, "kind=parking-bay&gte=1&radius=city");
+      const [asked, served] = [new Set(), new Set()];
+      let [second, left] = [0, 0];
+      steer.tile = async (route) => {
+        const now = await tab.evaluate(() => Math.floor(Date.now() / 1000));
+        if (now > second) [second, left] = [now, 4];
+        asked.add(route.request().url().split("/v1/")[1]);
+        if (left-- <= 0) return route.fulfill({ status: 429, json: { detail: "over quota" } });
+        served.add(route.request().url().split("/v1/")[1]);
+        return route.continue();
+      };
+      await tab.getByLabel("When").fill("20");
+      const startMs = await tab.evaluate(() => Date.now());
+      await until(async () => {
+        assert.ok((await tab.evaluate(() => Date.now())) - startMs < 120_000, `${served.size} of ${asked.size} came`);
+        return asked.size > 8 && served.size === asked.size && (await tab.innerText("#warning")) === "";
+      });
+    });
+
+    it("shows a dot's details in a shaded circle, and leaves the search where it is", async (context) => {
+      const { tab, shaded, until } = await open(context, "kind=parking-bay&gte=1&radius=20000");
+      const link = tab.url();
+      const lastTile = tab.waitForResponse(/v1.tiles.17/);
+      while (!(await tab.locator(".leaflet-control-scale-line").innerText()).match(/^(50|30) m/)) {
+        await tab.locator(".leaflet-control-zoom-in").click();
+      }
+      await lastTile;
+      await tab.clock.runFor(11_000);
+      await until(shaded);
+      await tab.locator("#map").click({ position: await shaded() });
+      await tab.locator(".leaflet-popup", { hasText: /s\d+: / }).waitFor();
+      assert.equal(tab.url(), link);
+    });
+
+    it("makes no demand by itself if the cluster refuses a search without", async (context) => {
+      const tab = await browser.newPage();
+      context.after(() => tab.close());
+      /** @type {string[]} */
+      const asked = [];
+      await tab.route("**/v1/search*", (route) => {
+        asked.push(route.request().url());
+        return route.fulfill({ status: 409, json: { detail: "not finalized", parameter: "demand" } });
+      });
+      await tab.goto(demo.servers[0].url);
+      await tab.locator("#warning", { hasText: "tick “May read sensors”" }).waitFor();
+      assert.ok(asked.every((url) => url.includes("demand=none")));
     });
   });
 

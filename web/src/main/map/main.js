@@ -32,7 +32,8 @@ function offerStorm(url) {
     try {
       const response = await fetch(url, { method: "POST", signal: AbortSignal.timeout(10_000) });
       if (!response.ok) throw new Error(`the demo answered ${response.status}`);
-      setText("storm-state", `A storm began at ${new Date().toLocaleTimeString()}.`);
+      const advice = byId("reads").matches(":checked") ? "" : " Tick “May read sensors” to see it found.";
+      setText("storm-state", `A storm began at ${new Date().toLocaleTimeString()}.${advice}`);
     } catch (error) {
       setText("storm-state", `The storm did not start: ${messageOf(error)}. Use the link that the demo printed.`);
     }

@@ -1,5 +1,4 @@
 /** @import { Kind, Query } from "../client/types.js" */
-import { demoUrls } from "./address.js";
 import { byId, element, setText } from "./dom.js";
 import { asQuery, pointsIn, pointsLacking } from "./drawing.js";
 
@@ -64,8 +63,6 @@ export class QueryForm {
     this.#kinds = kinds;
     const options = kinds.map(({ name }) => element("option", { value: name }, name));
     byId("kind").replaceChildren(...options);
-    // Looking must spend no battery, but a demo's sensors have none, and nobody else asks about them.
-    field("reads").defaultChecked = demoUrls("storm").length > 0;
     const form = byId("query");
     form.addEventListener("change", ({ target }) => {
       const { id } = /** @type {HTMLElement} */ (target);
@@ -115,7 +112,8 @@ export class QueryForm {
    */
   pick(place, isCentre) {
     if (!isCentre) {
-      field("points").value = `${field("points").value} ${place.lat.toFixed(5)},${place.lon.toFixed(5)}`.trim();
+      const [points, point] = [field("points").value.trim(), `${place.lat.toFixed(5)},${place.lon.toFixed(5)}`];
+      if (points.split(/\s+/).at(-1) !== point) field("points").value = `${points} ${point}`.trim();
       return;
     }
     if (this.area().shape !== "circle") field("radius").value = USUAL_RADIUS;
@@ -151,7 +149,10 @@ export class QueryForm {
    * @param {URLSearchParams} saved
    */
   restore(saved) {
+    // These are the user's own choices, which no address holds or changes.
+    const [reads, live] = [field("reads").checked, field("live").checked];
     /** @type {HTMLFormElement} */ (byId("query")).reset();
+    [field("reads").checked, field("live").checked] = [reads, live];
     for (const id of FIELDS) field(id).value = saved.get(id) ?? field(id).value;
     this.#fitToChoices();
     // A shape that comes whole is to be looked at.

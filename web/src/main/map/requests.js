@@ -1,21 +1,39 @@
 /** @import { HarbingerClient } from "../client/index.js" */
-/** @import { Answer, Query } from "../client/types.js" */
+/** @import { Answer, Kind } from "../client/types.js" */
 import { HarbingerError } from "../client/index.js";
-import { VERIFIED_MS } from "./words.js";
+import { VERIFIED_MS, messageOf } from "./words.js";
 
 /**
- * A cluster that is still being upgraded refuses `demand: "none"`, and the page must work there too.
- * @param {HarbingerClient} client
- * @param {Query} query
- * @param {AbortSignal} [signal]
+ * A cluster that is still being upgraded from 0.4.0 refuses `demand: "none"`. Only the user may allow a search without it.
+ * @param {unknown} error
  */
-export async function search(client, query, signal) {
+const refusesNoDemand = (error) =>
+  error instanceof HarbingerError && error.status === 409 && error.parameter === "demand";
+
+/**
+ * Some sensors of a kind, or none if they cannot be listed without causing reads.
+ * @param {HarbingerClient} client
+ * @param {Kind} kind
+ */
+export async function sampleOf(client, { name, min }) {
   try {
-    return await client.search(query, { signal });
+    return (await client.search({ kind: name, gte: min, limit: 1000, reject_below: 0, demand: "none" })).candidates;
   } catch (error) {
-    if (!(error instanceof HarbingerError && error.status === 409 && error.parameter === "demand")) throw error;
-    return client.search({ ...query, demand: undefined, wait_ms: 0 }, { signal });
+    if (refusesNoDemand(error)) return [];
+    throw error;
   }
+}
+
+/**
+ * Why a search failed, in the words of the form.
+ * @param {unknown} error
+ */
+export function whyRefused(error) {
+  if (refusesNoDemand(error))
+    return "until this cluster's upgrade is finalized, any search may read sensors. Choose a circle, and tick “May read sensors”.";
+  if (error instanceof HarbingerError && error.parameter === "intersects" && /self-intersection/.test(error.message))
+    return "the area's edges cross or touch each other. Press Undo, and go round the area in one direction.";
+  return messageOf(error);
 }
 
 /**

@@ -103,8 +103,11 @@ export class Results {
     return fresh && reading.value >= +gte && reading.value <= +lte;
   }
 
-  /** @param {(sensor: Candidate) => void} onSensor */
-  render(onSensor) {
+  /**
+   * @param {(sensor: Candidate) => void} onSensor
+   * @param {number} shadedMs when the oldest shading on the map was asked for. The age that it states covers that too.
+   */
+  render(onSensor, shadedMs = Infinity) {
     const { counts, candidates, complete, expected_matches } = this.answer;
     const verifying = this.query.confidence === 1;
     const read = candidates.filter((sensor) => this.#wasVerified(sensor)).length;
@@ -127,7 +130,7 @@ export class Results {
       lapsed ? "Search again to verify" : likely,
       unread > 0 && `${number(unread)} not verified`,
       this.readableMs > nowMs() && `try again in about ${duration(this.readableMs - nowMs() + 999)}`,
-      `${duration(nowMs() - this.#askedMs)} ago`,
+      `${duration(nowMs() - Math.min(this.#askedMs, shadedMs))} ago`,
     ];
     setText("summary", summary.filter(Boolean).join(" · "));
     const unlisted = candidates.length - MOST_LISTED;

@@ -4,12 +4,11 @@ import { nowMs } from "../client/index.js";
 import { questionInAddress, remember } from "./address.js";
 import { byId, element, setText } from "./dom.js";
 import { QueryForm } from "./query-form.js";
-import { msUntilReadable, search } from "./requests.js";
+import { msUntilReadable, sampleOf, whyRefused } from "./requests.js";
 import { Results, clearResults } from "./results.js";
 import { SensorMap } from "./sensor-map.js";
 import { extentOf } from "./shading.js";
 import { watchedAnswers } from "./watched.js";
-import { messageOf } from "./words.js";
 
 const FIRST_KIND = "bike-dock";
 const REPEAT_MS = 5000;
@@ -46,9 +45,11 @@ export class SearchView {
     this.#map = new SensorMap(
       byId("map"),
       (sensor) => this.#select(sensor),
-      ({ lat, lng }, isCentre = !this.#form.draws) => {
+      ({ lat, lng }, isCentre) => {
         const { shape } = this.#form.area();
-        this.#form.pick({ lat, lon: lng }, isCentre);
+        // A finished drawing gives way to a circle only when that is asked for.
+        if (!isCentre && !this.#form.draws && (shape === "area" || shape === "route")) return;
+        this.#form.pick({ lat, lon: lng }, isCentre ?? !this.#form.draws);
         this.#ask(shape !== this.#form.area().shape);
       },
       () => (this.#form.draws ? "always" : this.#form.area().shape === "circle" ? "beside-sensors" : "never"),
@@ -72,8 +73,7 @@ export class SearchView {
       return this.#stop("No answer", "The link has its search after “?”. It belongs after “#”.");
     }
     for (const kind of this.#kinds.toSorted((a, b) => Number(b.name === FIRST_KIND) - Number(a.name === FIRST_KIND))) {
-      const sample = { kind: kind.name, gte: kind.min, limit: 1000, reject_below: 0 };
-      const { candidates } = await this.#connection.call((client) => search(client, { ...sample, demand: "none" }));
+      const candidates = await this.#connection.call((client) => sampleOf(client, kind));
       this.#form.choose(kind);
       if (candidates.length > 0) {
         this.#form.moveTo(midstOf(candidates));
@@ -161,7 +161,7 @@ export class SearchView {
       const { askedMs, answer } = await this.#connection.call(
         async (client) => ({
           askedMs: nowMs(),
-          answer: await search(client, query, signal),
+          answer: await client.search(query, { signal }),
         }),
         () => this.#withdraw("No answer", ""),
       );
@@ -178,7 +178,7 @@ export class SearchView {
       signal.throwIfAborted();
     } catch (error) {
       if (signal.aborted) return;
-      this.#withdraw("No answer", `The search failed: ${messageOf(error)}`);
+      this.#withdraw("No answer", `The search failed: ${whyRefused(error)}`);
     }
     this.#repeatLater(() => void this.#search(kind, query));
   }
@@ -201,7 +201,7 @@ export class SearchView {
         () => this.#withdraw("No answer", ""),
       );
     } catch (error) {
-      if (!signal.aborted) this.#withdraw("No answer", `The watch failed: ${messageOf(error)}`);
+      if (!signal.aborted) this.#withdraw("No answer", `The watch failed: ${whyRefused(error)}`);
     }
     if (!signal.aborted) this.#repeatLater(() => void this.#watch(kind, query));
   }
@@ -234,8 +234,8 @@ export class SearchView {
     if (!results) return;
     this.#tickTimer = window.setTimeout(() => this.#render(), Math.min(TICK_MS, results.expire()));
     const { candidates, missing } = results.answer;
-    results.render((sensor) => this.#select(sensor));
-    const { failure } = this.#map.shading;
+    const { failure, oldestMs } = this.#map.shading;
+    results.render((sensor) => this.#select(sensor), oldestMs);
     setText("warning", `${results.warning()} ${failure && `The red squares cannot be shaded: ${failure}.`}`.trim());
     this.#map.showSensors(results.isShaded ? [] : candidates, missing);
     const selected = candidates.find(({ id }) => id === this.#selectedId);

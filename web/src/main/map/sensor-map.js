@@ -57,10 +57,12 @@ export class SensorMap {
     map.addLayer(this.#area).addLayer(this.#missing);
     map.createPane("sensors").append(this.#canvas);
     map.on("move zoom resize", () => this.#draw());
-    map.on("click", ({ containerPoint, latlng }) => {
+    map.on("click", ({ containerPoint, latlng, originalEvent }) => {
+      if (originalEvent.detail > 1) return; // A double click zooms, and is one choice of a place.
       const sensor = this.#sensorNear(containerPoint);
       if (clickPicksPlace() === "always") onPlace(latlng.wrap());
       else if (sensor) onSensor(sensor);
+      else if (this.shading.hasDotAt(containerPoint)) onShading(latlng);
       else if (this.#popup.isOpen()) this.closePopup();
       else if (clickPicksPlace() === "beside-sensors") onPlace(latlng.wrap());
       else if (this.shading.isOn) onShading(latlng);

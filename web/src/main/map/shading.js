@@ -1,15 +1,23 @@
 /** @import { Feature } from "./vector-tile.js" */
+import { HarbingerError, nowMs } from "../client/index.js";
 import { element } from "./dom.js";
 import { chance, messageOf, number } from "./words.js";
 import { layersIn } from "./vector-tile.js";
 
 /** @typedef {[z: number, x: number, y: number]} Place */
 /** @typedef {(place: Place, signal: AbortSignal) => Promise<Uint8Array>} Source */
-/** @typedef {{place: Place, cells: Feature[], sensors: Feature[], picture?: HTMLCanvasElement, failure?: string}} Tile */
+/** @typedef {{place: Place, askedMs: number, cells: Feature[], sensors: Feature[], picture?: HTMLCanvasElement, failure?: string, isRefused?: boolean}} Tile */
 
 const CELLS_A_SIDE = 32;
 const REQUESTS_AT_ONCE = 4;
 const REACH_PIXELS = 10;
+
+/** A tile from before the answer on show stands in for its successor until it is this old. */
+const STAND_IN_MS = 10_000;
+
+/** A key's quota may be less than a screen of tiles. So a refused tile is asked for again after a pause, for so long. */
+const QUOTA_PAUSE_MS = 1000;
+const QUOTA_PATIENCE_MS = 20_000;
 
 /** More sensors than this in view are left in their cells. */
 const MOST_DOTS = 4000;
@@ -31,9 +39,14 @@ export class Shading {
   #source;
   /** @type {Map<string, Tile>} */
   #tiles = new Map();
-  /** @type {Set<string>} Those that are due to be fetched again. */
-  #old = new Set();
-  #loading = new AbortController();
+  /** @type {Map<string, AbortController>} */
+  #loading = new Map();
+  /** @type {Map<string, number>} When each tile that is due was first refused for the quota. */
+  #refusedMs = new Map();
+  /** Tiles that were asked for before this are due to be fetched again. */
+  #refreshedMs = 0;
+  #pause = 0;
+  #onLoaded = () => {};
 
   /**
    * @param {L.Map} map
@@ -42,7 +55,7 @@ export class Shading {
   constructor(map, onChange) {
     this.#map = map;
     this.#onChange = onChange;
-    map.on("moveend", () => void this.#load());
+    map.on("moveend", () => this.#load());
   }
 
   get isOn() {
@@ -51,47 +64,105 @@ export class Shading {
 
   /** Why a part of the view is not shaded; empty if all is. */
   get failure() {
-    return [...this.#tiles.values()].find((tile) => tile.failure)?.failure ?? "";
+    return this.#shown.find((tile) => tile.failure)?.failure ?? "";
+  }
+
+  /** When the oldest shading on show was asked for. */
+  get oldestMs() {
+    return Math.min(...this.#shown.filter((tile) => !tile.failure).map((tile) => tile.askedMs));
   }
 
   /**
-   * Fetches all that is in view, and shows the old tiles until their new ones come. Call `clear` first for another question.
+   * The tiles as they may be shown now. Everything that shows one goes by this, so none outlasts its time however the fetching goes.
+   * @returns {Tile[]}
+   */
+  get #shown() {
+    const inView = new Set(this.isOn ? this.#placesInView().map(String) : []);
+    const leastMs = Math.min(this.#refreshedMs, nowMs() - STAND_IN_MS);
+    return [...this.#tiles.values()].flatMap((tile) => {
+      if (tile.askedMs >= leastMs && !tile.failure) return [tile];
+      const failure = tile.failure ?? "their new tiles have not come";
+      return inView.has(`${tile.place}`) ? [{ ...tile, cells: [], sensors: [], failure }] : [];
+    });
+  }
+
+  /**
+   * Fetches all that is in view, and resolves once each tile has come or failed. Call `clear` first for another question.
    * @param {Source} source
+   * @returns {Promise<void>}
    */
   refresh(source) {
+    this.#onLoaded();
     this.#source = source;
-    this.#old = new Set(this.#tiles.keys());
-    return this.#load();
+    this.#refreshedMs = nowMs();
+    return new Promise((resolve) => {
+      this.#onLoaded = resolve;
+      this.#load();
+    });
   }
 
   clear() {
-    this.#loading.abort();
+    this.#keepLoading(new Set());
     this.#source = undefined;
     this.#tiles.clear();
+    this.#onLoaded();
   }
 
-  async #load() {
-    this.#loading.abort();
-    const { signal } = (this.#loading = new AbortController());
+  /** @param {Set<string>} keys */
+  #keepLoading(keys) {
+    for (const key of this.#refusedMs.keys()) if (!keys.has(key)) this.#refusedMs.delete(key);
+    for (const [key, request] of this.#loading) {
+      if (keys.has(key)) continue;
+      request.abort();
+      this.#loading.delete(key);
+    }
+  }
+
+  /** Asks for the tiles that are due, the longest awaited first. A move of the map calls off only those that have left the view. */
+  #load() {
     const source = this.#source;
     if (!source) return;
     const inView = this.#placesInView();
-    const due = inView.filter((place) => !this.#tiles.has(`${place}`) || this.#old.has(`${place}`));
-    const fetchNext = async () => {
-      for (let place; (place = due.shift());) {
-        const tile = await tileAt(place, source, signal);
-        if (signal.aborted) return;
-        this.#old.delete(`${place}`);
-        this.#tiles.delete(`${place}`); // The newest is drawn last.
-        this.#tiles.set(`${place}`, tile);
-        this.#onChange();
-      }
-    };
-    await Promise.all(Array.from({ length: REQUESTS_AT_ONCE }, fetchNext));
-    if (signal.aborted) return;
     const wanted = new Set(inView.map(String));
+    this.#keepLoading(wanted);
+    const askedMs = (/** @type {Place} */ place) => this.#tiles.get(`${place}`)?.askedMs ?? -1;
+    const due = inView.filter((place) => askedMs(place) < this.#refreshedMs).sort((a, b) => askedMs(a) - askedMs(b));
+    for (const place of due) {
+      const hasRoom = !this.#pause && this.#loading.size < REQUESTS_AT_ONCE;
+      if (hasRoom && !this.#loading.has(`${place}`)) void this.#fetch(place, source);
+    }
+    if (due.length > 0) return;
     for (const key of this.#tiles.keys()) if (!wanted.has(key)) this.#tiles.delete(key);
     this.#onChange();
+    this.#onLoaded();
+  }
+
+  /**
+   * @param {Place} place
+   * @param {Source} source
+   */
+  async #fetch(place, source) {
+    const [key, request] = [`${place}`, new AbortController()];
+    this.#loading.set(key, request);
+    const tile = await tileAt(place, source, request.signal);
+    if (request.signal.aborted) return;
+    this.#loading.delete(key);
+    const refusedMs = this.#refusedMs.get(key) ?? tile.askedMs;
+    if (tile.isRefused && nowMs() - refusedMs < QUOTA_PATIENCE_MS) {
+      this.#refusedMs.set(key, refusedMs);
+      this.#pause ||= window.setTimeout(() => {
+        this.#pause = 0;
+        this.#load();
+      }, QUOTA_PAUSE_MS);
+      if (this.#tiles.has(key)) return;
+      tile.askedMs = -1; // It is marked as a failure, and stays due.
+    } else {
+      this.#refusedMs.delete(key);
+    }
+    this.#tiles.delete(key); // The newest is drawn last.
+    this.#tiles.set(key, tile);
+    this.#onChange();
+    this.#load();
   }
 
   /** @returns {Place[]} with an `x` that goes on past the antimeridian */
@@ -115,7 +186,7 @@ export class Shading {
 
   /** Dots beside cells would look like a change in the city, so it is all of one or the other. */
   get #showsSensors() {
-    const tiles = [...this.#tiles.values()];
+    const tiles = this.#shown;
     const isListed = tiles.every(({ cells, sensors }) => cells.length === 0 || sensors.length > 0);
     return isListed && tiles.reduce((sum, { sensors }) => sum + sensors.length, 0) <= MOST_DOTS;
   }
@@ -124,7 +195,7 @@ export class Shading {
   draw(pen) {
     const showsSensors = this.#showsSensors;
     pen.imageSmoothingEnabled = false;
-    for (const { place, sensors, picture, failure } of this.#tiles.values()) {
+    for (const { place, sensors, picture, failure } of this.#shown) {
       const { left, top, side } = this.#squareOf(place);
       if (failure) {
         pen.fillStyle = "#b4231822";
@@ -138,13 +209,18 @@ export class Shading {
     }
   }
 
+  /** @param {L.Point} point */
+  hasDotAt(point) {
+    return this.#showsSensors && this.describe(point) !== "";
+  }
+
   /**
    * The sensor or the cell at a point, in words; empty if there is none.
    * @param {L.Point} point
    */
   describe(point) {
     const showsSensors = this.#showsSensors;
-    const found = [...this.#tiles.values()].flatMap(({ place, cells, sensors }) => {
+    const found = this.#shown.flatMap(({ place, cells, sensors }) => {
       const { left, top, side } = this.#squareOf(place);
       const half = showsSensors ? 0 : side / CELLS_A_SIDE / 2;
       return (showsSensors ? sensors : cells)
@@ -158,9 +234,9 @@ export class Shading {
     const { id, probability, in_scope, expected_matches, unchecked } = found.sort((a, b) => a.pixels - b.pixels)[0]
       .properties;
     if (showsSensors)
-      return `${id}: ${probability === undefined ? "no forecast yet" : `${chance(probability)} likely to match`}`;
+      return `${id}: ${probability === undefined ? "no forecast to go by" : `${chance(probability)} likely to match`}`;
     const likely =
-      probability === undefined ? "No forecast yet" : `About ${number(expected_matches, 1)} likely to match`;
+      probability === undefined ? "No forecast to go by" : `About ${number(expected_matches, 1)} likely to match`;
     return `${likely} among ${number(in_scope)} here, with ${number(unchecked)} unchecked`;
   }
 }
@@ -216,11 +292,13 @@ function placesBetween(zoom, [west, north, east, south]) {
  */
 async function tileAt(place, source, signal) {
   const [zoom, x, y] = place;
+  const askedMs = nowMs();
   try {
     const { cells = [], sensors = [] } = layersIn(await source([zoom, x & (2 ** zoom - 1), y], signal));
-    return { place, cells, sensors, picture: pictureOf(cells) };
+    return { place, askedMs, cells, sensors, picture: pictureOf(cells) };
   } catch (error) {
-    return { place, cells: [], sensors: [], failure: messageOf(error) };
+    const isRefused = error instanceof HarbingerError && error.status === 429;
+    return { place, askedMs, cells: [], sensors: [], failure: messageOf(error), isRefused };
   }
 }
 
