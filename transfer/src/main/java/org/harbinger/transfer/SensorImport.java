@@ -300,7 +300,10 @@ public final class SensorImport {
         Map<String, Sensor> known =
                 registry.find(drafts.stream().map(SensorDraft::id).toList());
         return drafts.stream()
-                .map(draft -> known.get(draft.id()) instanceof Sensor old ? draft.withGateway(old.gateway()) : draft)
+                .map(draft -> {
+                    Sensor old = known.get(draft.id());
+                    return old == null ? draft : draft.withGateway(old.gateway());
+                })
                 .toList();
     }
 
