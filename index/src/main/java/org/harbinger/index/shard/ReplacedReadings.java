@@ -147,7 +147,10 @@ public final class ReplacedReadings {
     void beforeEdits(ShardState state, Command command) {
         for (String id : editedBy(command)) {
             int slot = state.table.slotOf(id);
-            if (noteEdit(slot == SensorTable.NO_SLOT ? null : state.table.idUtf8(slot))) {
+            // A sealed range refuses edits. Their senders try until the split ends, and a fresh note would hold that
+            // up.
+            boolean mayChange = slot != SensorTable.NO_SLOT && state.isWritable(state.table.cell(slot));
+            if (noteEdit(mayChange ? state.table.idUtf8(slot) : null)) {
                 add(describe(state, slot, state.table.attributes(slot)));
                 settle(true, state);
             }
@@ -172,7 +175,7 @@ public final class ReplacedReadings {
         };
     }
 
-    /** Says whether the sensor may have a note. {@code idUtf8} is null if it is not here. */
+    /** Says whether the sensor may have a note. {@code idUtf8} is null if it cannot be edited here. */
     private synchronized boolean noteEdit(byte @Nullable [] idUtf8) {
         lastEditEntry = entry;
         return idUtf8 != null && keptByIdHash.containsKey(Arrays.hashCode(idUtf8));

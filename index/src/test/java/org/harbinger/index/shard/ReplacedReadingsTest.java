@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.harbinger.index.shard.ReplacedReadings.Replaced;
 import org.harbinger.index.shard.ReplacedReadings.Since;
+import org.harbinger.index.shard.wire.Command;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,6 +23,23 @@ class ReplacedReadingsTest {
         assertThat(replaced.since(1, entry).replaced())
                 .extracting(Replaced::value)
                 .containsExactly(1.0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anEditThatASealedRangeRefusesMakesNoNoteToHoldUpItsSplit(boolean isSealed) {
+        push(1, 0);
+        long pushEntry = entry;
+        if (isSealed) {
+            dock.state.setWritableToCell(dock.state.table.cell(dock.slot()));
+        }
+        Command.Builder edit = Command.newBuilder();
+        edit.getPlaceBuilder().addRowsBuilder().setId("s");
+
+        replaced.begin(++entry, 0);
+        replaced.beforeEdits(dock.state, edit.build());
+
+        assertThat(replaced.since(pushEntry, entry).replaced()).hasSize(isSealed ? 0 : 1);
     }
 
     @Test
