@@ -28,15 +28,19 @@ public final class EnoughMatches {
     private static final double LEAST_DOUBT = 1e-4;
 
     /**
-     * A forecast is never nearer than 0.0001 to 0 or 1, even for a value that cannot occur. Those two chances count as certain, or a city's
-     * worth of them would make such a value likely. This lies between the first and the next, 0.0002.
+     * A forecast is never nearer than 0.0001 to 0 or 1, even for a value that cannot occur. So a chance that is nearer than this may be as
+     * it is stated, or may be certain. This lies between the first step of the scale and the next, 0.0002.
      */
     private static final double END_OF_SCALE = 1.5 * LEAST_DOUBT;
+
+    /** No figure is given if those two readings of the ends of the scale differ by more than this. */
+    private static final double MOST_SWAY = 0.05;
 
     private final DoubleArrayList chances = new DoubleArrayList();
     private final IntArrayList counts = new IntArrayList();
     private long possible;
     private long unknown;
+    private long atEnds;
 
     /** Adds some sensors that each have one chance, which is NaN if nothing is known of them. */
     public void add(double chance, int sensors) {
@@ -44,16 +48,19 @@ public final class EnoughMatches {
             unknown += sensors;
         } else if (chance > 0 && sensors > 0) {
             possible += sensors;
-            if (chance > END_OF_SCALE) {
-                chances.add(chance < 1 - END_OF_SCALE ? chance : 1 - NEGLIGIBLE);
-                counts.add(sensors);
-            }
+            atEnds += isAtAnEnd(chance) ? sensors : 0;
+            chances.add(chance);
+            counts.add(sensors);
         }
+    }
+
+    private static boolean isAtAnEnd(double chance) {
+        return Math.min(chance, 1 - chance) <= END_OF_SCALE;
     }
 
     /**
      * A sensor of which nothing is known counts as no match, which can only understate the chance. A figure under 0.5 reads as a "no", so
-     * it is given only if such sensors could hardly change it. Otherwise the result is NaN.
+     * it is given only if such sensors could hardly change it. Otherwise the result is NaN, as it is if the ends of the scale decide it.
      *
      * @param disturbance from 0 in calm to 1, as the forecaster gives it
      */
@@ -66,7 +73,18 @@ public final class EnoughMatches {
                 && known < 0.5
                 && (unknown >= atLeast
                         || ofKnown(atLeast - (int) unknown, disturbance) >= Math.min(0.5, 2 * known + SLIGHT));
-        return inDoubt ? Float.NaN : known;
+        boolean isSwayed = atEnds * END_OF_SCALE > MOST_SWAY
+                && Math.abs(known - withCertainEnds().ofKnown(atLeast, disturbance)) > MOST_SWAY;
+        return inDoubt || isSwayed ? Float.NaN : known;
+    }
+
+    private EnoughMatches withCertainEnds() {
+        EnoughMatches certain = new EnoughMatches();
+        for (int i = 0; i < chances.size(); i++) {
+            double chance = chances.getDouble(i);
+            certain.add(isAtAnEnd(chance) ? Math.rint(chance) : chance, counts.getInt(i));
+        }
+        return certain;
     }
 
     private float ofKnown(int atLeast, float disturbance) {

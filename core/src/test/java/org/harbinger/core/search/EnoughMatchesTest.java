@@ -49,18 +49,27 @@ class EnoughMatchesTest {
         assertThat(of(0.01, 0.01, 0.01, Double.NaN).probability(3, 0)).isEqualTo(0.0001f);
     }
 
+    /** They may stand for a rare match or for a value that cannot occur, so over a city neither 0.0001 nor 0.75 would be honest. */
     @Test
-    void theEndsOfTheScaleDoNotAddUpOverACity() {
+    void noFigureIsGivenThatTheEndsOfTheScaleDecide() {
         EnoughMatches none = new EnoughMatches();
         none.add(Forecaster.LEAST_DOUBT, 14_000);
-        assertThat(none.probability(1, 0)).isEqualTo(0.0001f);
-        none.add(0.3, 1);
-        assertThat(none.probability(1, 0)).isCloseTo(0.3f, within(1e-6f));
-        assertThat(none.probability(2, 0)).isEqualTo(0.0001f);
+        assertThat(none.probability(1, 0)).isNaN();
+        assertThat(none.probability(20, 0)).isEqualTo(0.0001f);
+        none.add(0.99, 1);
+        assertThat(none.probability(1, 0)).isBetween(0.99f, 0.9999f);
 
         EnoughMatches all = new EnoughMatches();
         all.add(1 - Forecaster.LEAST_DOUBT, 14_000);
-        assertThat(all.probability(14_000, 0)).isEqualTo(0.9999f);
+        assertThat(all.probability(14_000, 0)).isNaN();
+        assertThat(all.probability(13_980, 0)).isEqualTo(0.9999f);
+    }
+
+    @Test
+    void theLeastChancesAreNotDropped() {
+        EnoughMatches river = new EnoughMatches();
+        river.add(Forecaster.LEAST_DOUBT, 300);
+        assertThat(river.probability(1, 0)).isCloseTo(0.03f, within(0.001f));
     }
 
     @Test

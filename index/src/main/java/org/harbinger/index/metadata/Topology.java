@@ -386,6 +386,14 @@ public final class Topology {
         return entries.containsKey("group/" + id);
     }
 
+    /** How many groups have been deleted, as a merge's donor is. It looks at every entry. */
+    public int countDeletedGroups() {
+        return (int) entries.keySet().stream()
+                        .filter(key -> key.startsWith("group/"))
+                        .count()
+                - groups().size();
+    }
+
     /** The version that last changed the entry that writing {@code entry} would replace; 0 if there is none. */
     public long versionOf(Entry entry) {
         Entry current = entries.get(Entries.keyOf(entry));

@@ -68,10 +68,14 @@ record ListingCursors(PinStore store, Query query, Topology topology, QueryExecu
         if (cursor.getEpoch() > topology.epoch()) {
             throw new Refusal(Refusal.Code.UNAVAILABLE, "this server has yet to hear of a recovery; try another");
         }
-        // This server may not have heard of the latest splits.
+        // Each pin costs a scan. This server may not have heard of the latest splits, and shards may have merged since
+        // the first page.
         int mostPins = Math.max(
                 MOST_PINS_IN_CURSOR, 2 * topology.shardsOf(query.kind()).size());
-        Refusal.require(cursor.getPinsCount() <= mostPins, "cursor", "names too many shards");
+        Refusal.require(
+                cursor.getPinsCount() <= mostPins || cursor.getPinsCount() <= mostPins + topology.countDeletedGroups(),
+                "cursor",
+                "names too many shards");
         if (cursor.hasKeptPins()) {
             execution.await(
                     store.find(cursor.getKeptPins(), execution.loop()),

@@ -101,6 +101,37 @@ class MergeTest {
                         sensors.stream().map(Sensor::id).toList());
     }
 
+    /** A server that stalls during the first page cannot keep the pins, so the cursor has one for each shard. */
+    @Test
+    void shouldGoOnWithALongCursorOnceMostOfItsShardsHaveMerged() {
+        List<Sensor> sensors = cluster.register(300);
+        while (shards().size() <= 10) {
+            cluster.await(cluster.admin().splitBusiest(1));
+            cluster.settle();
+        }
+        cluster.await(cluster.admin().changeSettings(settings -> settings.withShardSensors(25_000)));
+        Query query = TestCluster.nearby().withLimit(100);
+        cluster.machine("s2").pause();
+        Answer page = cluster.search("s0", query);
+        cluster.machine("s2").resume();
+        List<String> listed = new ArrayList<>(TestCluster.ids(page));
+
+        while (shards().size() > 4) {
+            cluster.settle();
+            cluster.await(cluster.admin().beginMerge(shards().getLast().group()));
+            cluster.settle();
+        }
+
+        while (page.nextCursor() != null) {
+            page = cluster.search("s1", query.withCursor(page.nextCursor()));
+            listed.addAll(TestCluster.ids(page));
+        }
+        assertThat(page.complete()).isTrue();
+        assertThat(listed)
+                .containsExactlyInAnyOrderElementsOf(
+                        sensors.stream().map(Sensor::id).toList());
+    }
+
     @Test
     void shouldIgnoreLateCopiesOfTheSplitThatItUndoes() {
         List<Sensor> sensors = twoShards();
