@@ -8,6 +8,6 @@
 
 **What is left.** The oldest two fifths can still be given up, which is the feed's stated limit on a disk. The runbook had said that nothing can be lost, and now names it. Keeping everything would mean that the feed's old lines stop a server's writes whenever its other files grow. The finder's script asks for no loss, so it still fails.
 
-**Test.** `FeedFilesTest.aFileThatTakesAllTheRoomLeavesMostOfTheFeed`.
+**Test.** `FeedFilesTest.aFileThatTakesAllTheRoomLeavesMostOfTheFeed`. `orAllOfIt` is expected to fail.
 
 **Cost.** A disk that loses more than two fifths of the feed's size within an hour now fills, and refuses writes until the operator makes room.

@@ -182,6 +182,18 @@ class FeedFilesTest {
 
     @Test
     void aFileThatTakesAllTheRoomLeavesMostOfTheFeed() {
+        assertThat(shareLeftByRunawayFile()).isGreaterThan(0.55);
+    }
+
+    @Test
+    @KnownBug(
+            value = "the feed first tries to make room: journal/bugs/runaway-file-erases-feed.md",
+            failsWith = "all of the feed")
+    void orAllOfIt() {
+        assertThat(shareLeftByRunawayFile()).as("all of the feed").isOne();
+    }
+
+    private static double shareLeftByRunawayFile() {
         TestCluster cluster = new TestCluster(10, 1);
         FeedCity city = withLongIds(cluster);
         IntStream.range(0, 10).forEach(_ -> pushRound(city));
@@ -196,7 +208,7 @@ class FeedFilesTest {
         cluster.machine("s0").disk().setSizeBytes(1_000_000_000);
         cluster.runSeconds(40);
 
-        assertThat(city.reader(null).catchUp().names().size()).isGreaterThan(city.pushed.size() * 55 / 100);
+        return (double) city.reader(null).catchUp().names().size() / city.pushed.size();
     }
 
     @Test
