@@ -500,7 +500,7 @@ class BruteForceTest {
                 .limit(4L * query.limit() + 20)
                 .filter(known -> meters(circle, known.sensor) <= reachMeters)
                 .sorted(Comparator.<Known, Label>comparing(known -> label(query, known))
-                        .thenComparing(known -> -known.probability))
+                        .thenComparingDouble(known -> -known.probability))
                 .limit(query.limit())
                 .sorted(Comparator.comparingInt(matches::indexOf))
                 .toList();

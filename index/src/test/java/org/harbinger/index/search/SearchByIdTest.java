@@ -151,12 +151,14 @@ class SearchByIdTest {
         TestCluster cluster = new TestCluster(6, 3);
         List<Sensor> sensors = cluster.register(200);
         cluster.settle();
-        for (int search = 0; search < 10; search++) {
+        cluster.sim.network().setDistances((from, to) -> from.equals(to) ? 0 : 2_000_000);
+        int moves = 0;
+        for (int search = 0; search < 30; search++) {
             CompletableFuture<Answer> answer =
                     cluster.startSearch("s1", byId(first(200)).withWaitMillis(0));
-            for (int n = 0; !answer.isDone(); n++) {
-                var _ = cluster.registry().put(nudged(sensors.get(n % 200), 1 + search + n / 200));
-                cluster.sim.runFor(Duration.ofNanos(200_000));
+            for (; !answer.isDone(); moves++) {
+                var _ = cluster.registry().put(nudged(sensors.get(moves % 200), 1 + moves / 200));
+                cluster.sim.runFor(Duration.ofMillis(1));
             }
             assertThat(answer.join().complete()).isTrue();
             assertThat(TestCluster.ids(answer.join())).isEqualTo(first(200).toList());
