@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashSet;
 import java.util.Set;
+import org.harbinger.knownbugs.KnownBug;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -41,6 +42,14 @@ class StrangersTest {
     @Test
     void anUnknownHostDisplacesNoHandshakeThatIsGoingOn() {
         assertThat(displacedBy("one more stranger")).isNull();
+    }
+
+    @Test
+    @KnownBug(
+            value = "it looks like one more stranger: journal/bugs/strangers-fill-the-cluster-port.md",
+            failsWith = "the place of a new server")
+    void aNewServerGetsAPlaceAmongStrangersThatKeepRenewing() {
+        assertThat(displacedBy("s3")).as("the place of a new server").isNotNull();
     }
 
     @Test

@@ -7,12 +7,13 @@ import java.util.List;
 import org.harbinger.index.IndexNode;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.admin.ClusterStatus.GroupStatus;
+import org.harbinger.knownbugs.KnownBug;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A server that follows the metadata is held up in part. Its other loops run, and no link is cut. */
+/** A server that follows the metadata is held up in part. Its other loops run. */
 class StalledMetadataFollowerTest {
     private final TestCluster cluster = new TestCluster(1, 3);
     private String leader;
@@ -40,6 +41,16 @@ class StalledMetadataFollowerTest {
     @Test
     void shouldTakeARevokedKeyForUnderASecondWhileItsDiskHangs() {
         cluster.machine(follower).disk().setHung(true);
+
+        assertRevokedWithinASecond();
+    }
+
+    @Test
+    @KnownBug(
+            value = "it looks like a cluster with no majority: journal/bugs/cut-off-server-takes-revoked-key.md",
+            failsWith = "after 1000 ms")
+    void shouldNotTakeARevokedKeyWhileItIsCutOff() {
+        cluster.sim.network().isolate(cluster.machine(follower));
 
         assertRevokedWithinASecond();
     }

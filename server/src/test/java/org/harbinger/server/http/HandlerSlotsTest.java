@@ -3,6 +3,7 @@ package org.harbinger.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.harbinger.index.metadata.ApiKey;
+import org.harbinger.knownbugs.KnownBug;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,6 +35,18 @@ class HandlerSlotsTest {
 
         assertThat(takeAll(ApiKey.SCRAPER, Route.Access.SCRAPER)).isEqualTo(32);
         assertThat(slots.tryTake("prometheus", Route.Access.SCRAPER)).isTrue();
+    }
+
+    @Test
+    @KnownBug(
+            value = "it sends the same bytes as the flood: journal/bugs/pages-crowd-out-keys.md",
+            failsWith = "a scraper with no key")
+    void aFloodOfMetricsLeavesRoomForAScraperWithNoKey() {
+        var _ = takeAll(ApiKey.SCRAPER, Route.Access.SCRAPER);
+
+        assertThat(slots.tryTake(ApiKey.SCRAPER, Route.Access.SCRAPER))
+                .as("a scraper with no key")
+                .isTrue();
     }
 
     private int takeAll(String caller, Route.Access access) {
