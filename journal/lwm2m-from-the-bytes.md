@@ -26,7 +26,10 @@ A registration's location never changes, so a late copy of a request does no har
 | A list of 20,000 devices with 30 sensors each | The heap is full at the start. | 117 MB live |
 | Those devices registered, each updating once a minute | With only two sensors each, the heap is full in the fourth minute. | 160 MB live |
 
+The first build of this design ran that fleet for 61 minutes, with OpenSSL as the devices' DTLS. Each minute a fifth of the devices came from a new address with a new handshake, and the list was saved anew every ten minutes.
+All 1.2 million registrations and updates were answered. The gateway held exactly 20,000 connections, and 159 to 161 MB, at every look. Reads were light: one sensor a minute, and all 61 verified with the right value.
 
+A later build was given the same list, and a fleet with wrong keys. It stopped at 24,000 unfinished handshakes and 255 MB, still took up a changed list, and let a sound device register once the first handshakes had timed out.
 
 ## Decisions on what is understood
 
