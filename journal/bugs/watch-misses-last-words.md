@@ -16,7 +16,9 @@ The common cause was that a row which did not fit was passed over. Now every row
 | Note every sensor that is edited | A bulk edit would push all readings out of the trail. |
 | Keep every split's parent sealed for a second, as a merge's donor is | A bulk load splits many times, and has no notes. |
 | Replay a change at the place that its sensor has left | A row takes its name and distance from the present one, and the trails of two shards have no common order. So a sensor whose label changes just before it moves raises an alarm. |
-| Name each note by its log entry, to know what was dealt with | An entry may be half applied when the trail is read, and each shard would need its own mark. An age needs neither, and errs only towards looking at a row again. |
+| Name each note by its log entry, to know what was dealt with | An entry may be half applied when the trail is read, and each shard would need its own mark. An age needs neither. |
+
+**What the fix broke.** The burn found two faults in it. Seed 27000001 lost a doubt in silence: the watch's server was suspended, its monotonic clock stood still, and so rows that were new looked old. That clock now counts suspends, and ages are not consulted for a whole trail that follows a settled search (`BriefChangesTest.soDoesOneWhoseServerWasSuspended`). In seed 22000008, edits that a sealed range refused still left notes, and so held up the very split that they waited for. A sealed sensor now gets no note.
 
 **Tests.** `ChangesBesideWritesTest` draws the sequel of each peak, and allows no alarm in calm rounds. `BriefChangesTest.soIsAPeakJustBeforeAMove` and `soIsOneThatADoubtFollows` were expected failures.
 

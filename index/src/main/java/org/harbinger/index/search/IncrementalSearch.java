@@ -128,6 +128,11 @@ public final class IncrementalSearch {
         });
     }
 
+    /** It is compared with times that other servers have measured, so it must go on through a suspend, which the monotonic clock does not. */
+    private long elapsedNanos() {
+        return coordinator.clock().monotonicNanos() + coordinator.clock().sleptMillis() * 1_000_000;
+    }
+
     private final class Attempt {
         private final Query query;
         private final int mostRows;
@@ -137,8 +142,9 @@ public final class IncrementalSearch {
         private boolean isWhole;
         private long @Nullable [] entries;
         private Map<Long, Followed> followed = Map.of();
-        private final long startNanos = coordinator.clock().monotonicNanos();
+        private final long startNanos = elapsedNanos();
         private boolean followsClosely;
+        private boolean followsSettled;
         private @Nullable Long completeNanos;
         private List<ShardPart> lastParts = List.of();
 
@@ -154,6 +160,7 @@ public final class IncrementalSearch {
             Bookmark usable = since != null && since.topology.epoch() == topology.epoch() ? since : null;
             followed = usable == null ? Map.of() : usable.followed;
             completeNanos = usable == null ? null : usable.completeNanos;
+            followsSettled = usable != null && usable.settledNanos != null;
             followsClosely =
                     usable != null && usable.settledNanos != null && startNanos - usable.settledNanos < CLOSE_NANOS;
             long[] written = usable == null ? null : usable.entries;
@@ -211,8 +218,7 @@ public final class IncrementalSearch {
         }
 
         Result resultOf(Answer answer) {
-            long sinceCompleteNanos =
-                    completeNanos == null ? Long.MAX_VALUE : coordinator.clock().monotonicNanos() - completeNanos;
+            long sinceCompleteNanos = completeNanos == null ? Long.MAX_VALUE : elapsedNanos() - completeNanos;
             Map<Long, Followed> further = new HashMap<>();
             List<Trail> trails = new ArrayList<>(lastParts.size());
             for (ShardPart part : lastParts) {
@@ -223,7 +229,10 @@ public final class IncrementalSearch {
                 if (part.entry() != RecentWrites.NO_ENTRY) {
                     further.merge(trail.getGroup(), new Followed(part.entry(), part.toCell()), Followed::with);
                 }
-                trails.add(withOldRowsMarked(trail, sinceCompleteNanos)
+                // After a settled search a whole trail has no old row, whatever the clocks say.
+                trails.add((followsSettled && trail.getIsWhole()
+                                ? trail.toBuilder()
+                                : withOldRowsMarked(trail, sinceCompleteNanos))
                         .setFromCell(part.fromCell())
                         .setToCell(part.toCell())
                         .build());

@@ -120,9 +120,8 @@ final class Replay {
         Label label = sent == null ? null : sent.label();
         long replayedSeq = sentSeq;
         long oldestSeq = found.seq(row);
-        // A row that is later than the one that was found was noted after the part's entry, so the next search brings
-        // it
-        // again. A found row with no number may be hiding a reading from before that entry.
+        // A row later than the found one was noted after the part's entry, so the next search brings it again.
+        // A found row with no number may be hiding a reading from before that entry.
         long lastSeq = found.seq(row) == 0 ? Long.MAX_VALUE : found.seq(row);
         int step = 0;
         for (SensorTrail trail : own) {
@@ -135,8 +134,7 @@ final class Replay {
                 if (past.getSeq() > lastSeq || !mayBeUnsent(trail, i, sentSeq) || !isNews(past, label)) {
                     continue;
                 }
-                // A partial trail may begin before the watch did, so only a number that was sent shows that a row is
-                // new.
+                // A partial trail may begin before the watch did, so only a sent number shows that a row is new.
                 boolean isSurelyNew = partial == null || (sentSeq > 0 && past.getSeq() > sentSeq);
                 if (isSurelyNew && isHere(row, past) && (past.getSeq() == 0 || past.getSeq() >= replayedSeq)) {
                     addToStep(step++, row, past);

@@ -340,6 +340,28 @@ class BriefChangesTest {
         assertThat(watch.words).containsExactly("blind", "yes 20", "no", "complete");
     }
 
+    /** Its server's monotonic clock stands still meanwhile, and the shard's does not. Burn seed 27000001. */
+    @Test
+    void soDoesOneWhoseServerWasSuspended() {
+        start(TestCluster.withThreeCopies(1, 5));
+        List<String> holders =
+                cluster.node().topology().shardsOf(TestCluster.KIND).getFirst().members();
+        String server = cluster.running().reversed().stream()
+                .filter(name -> !holders.contains(name))
+                .findFirst()
+                .orElseThrow();
+        Heard watch = new Heard(server, HERE);
+        cluster.runSeconds(2);
+
+        cluster.machine(server).suspend();
+        cluster.await(cluster.node(holders.getFirst()).registry().push(readings(20, 0), ""));
+        cluster.runSeconds(3);
+        cluster.machine(server).resume();
+        cluster.runSeconds(5);
+
+        assertThat(watch.words).contains("yes 20");
+    }
+
     /** Its app may have seen the later reading on another server. */
     @Test
     void aWatchThatBeginsBlindIsShownNothingFromBeforeItsRequest() {
