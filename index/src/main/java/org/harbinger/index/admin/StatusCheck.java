@@ -31,6 +31,7 @@ import org.harbinger.index.placement.HeapBudget;
 import org.harbinger.index.placement.MetadataWitnesses;
 import org.harbinger.index.placement.Resizing;
 import org.harbinger.index.placement.Stragglers;
+import org.harbinger.index.placement.Survival;
 import org.harbinger.index.placement.VoterPolicy;
 import org.harbinger.index.placement.wire.Heartbeat;
 import org.harbinger.index.placement.wire.ReplicaReport;
@@ -86,6 +87,7 @@ final class StatusCheck {
             checkLeaders();
             topology.servers().forEach(this::checkServer);
             checkCopies();
+            checkSurvival();
             problems.addAll(feedCopies.problems());
         }
         List<String> silentGateways = checkGateways();
@@ -406,7 +408,8 @@ final class StatusCheck {
         List<GroupEntry> changing = found.groups(group -> !group.getCreated()
                 || group.getShard().getParent() != 0
                 || group.getShard().hasMerge()
-                || !Set.copyOf(group.getMembersList()).equals(Set.copyOf(group.getWantedList())));
+                || isMoving(group)
+                || group.getWantedList().stream().anyMatch(this::isDraining));
         if (!thin.isEmpty()) {
             note(
                     Health.DEGRADED,
@@ -436,6 +439,35 @@ final class StatusCheck {
                     name(zoned) + " three copies, since with more the loss of one zone could stop a majority.",
                     "To outlive any two failures as well, run five servers with no more than two in one zone.");
         }
+    }
+
+    /** Groups that lack copies are named already. A move within a zone passes through one more voter there, and is safe all the same. */
+    private void checkSurvival() {
+        Survival survival = policy.survival();
+        List<GroupEntry> exposed = found.groups(group -> {
+            GroupLoad load = found.load(group);
+            List<String> voters = isMoving(group) ? group.getMembersList() : load.voters();
+            return load.hasLeader()
+                    && load.copies().size() >= Math.min(expectedCopies(group), group.getWantedCount())
+                    && survival.isExposed(group, voters, isMoving(group) ? voters : load.copies());
+        });
+        if (!exposed.isEmpty()) {
+            note(
+                    Health.DEGRADED,
+                    name(exposed) + " copies that would not outlive the loss of some server or zone, though the servers allow that.",
+                    "Stop no other server until this clears. "
+                            + obstacleToRepair(exposed)
+                                    .orElse("Copies move by themselves, if the servers of the other zones have the heap and disk for them."));
+        }
+    }
+
+    private boolean isDraining(String name) {
+        Server server = topology.server(name);
+        return server != null && server.draining();
+    }
+
+    private static boolean isMoving(GroupEntry group) {
+        return !Set.copyOf(group.getMembersList()).equals(Set.copyOf(group.getWantedList()));
     }
 
     /** Why the cluster cannot give these groups all their copies by itself, if it cannot. */

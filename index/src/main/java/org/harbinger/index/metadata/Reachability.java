@@ -14,6 +14,7 @@ public final class Reachability {
     private final MetadataCache metadata;
     private final MetadataWatch watch;
     private volatile boolean cutOff;
+    private volatile boolean hasChecked;
 
     public Reachability(MetadataCache metadata, MetadataWatch watch) {
         this.metadata = metadata;
@@ -30,6 +31,11 @@ public final class Reachability {
                 || metadata.topology().server(watch.self().name()) == null;
     }
 
+    /** Whether the last check found the server in touch. Before the first, it is neither that nor cut off. Any thread may ask. */
+    public boolean reachesMostServers() {
+        return hasChecked && !cutOff;
+    }
+
     private void check() {
         List<String> asked = watch.hearsLeader()
                 ? List.of()
@@ -38,6 +44,7 @@ public final class Reachability {
                 .thenAcceptAsync(
                         answered -> {
                             cutOff = !asked.isEmpty() && 2 * Collections.frequency(answered, true) <= asked.size();
+                            hasChecked = true;
                             start();
                         },
                         metadata.loop());

@@ -22,7 +22,7 @@ final class CopyRepairs {
     }
 
     void repairAll() {
-        layout.groups().forEach(this::startAgainIfStuck);
+        layout.groups().forEach(this::planFoundersAgain);
         layout.groups().forEach(this::restoreCopies);
     }
 
@@ -31,10 +31,15 @@ final class CopyRepairs {
         return urgentCopyWaits;
     }
 
-    /** Creating a group needs every one of its servers. */
-    private void startAgainIfStuck(GroupEntry group) {
-        if (!group.getCreated() && !layout.available().containsAll(group.getWantedList()) && layout.canCreate()) {
+    /** Creating a group needs every one of its servers. One that has waited while a server returned should have that one too. */
+    private void planFoundersAgain(GroupEntry group) {
+        if (group.getCreated() || !layout.canCreate()) {
+            return;
+        }
+        if (!layout.available().containsAll(group.getWantedList())) {
             layout.replace(group);
+        } else if (!layout.topology().isRecovering()) {
+            layout.replanIfWeak(group);
         }
     }
 

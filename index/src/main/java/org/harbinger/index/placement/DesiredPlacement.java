@@ -32,48 +32,79 @@ final class DesiredPlacement {
     /** The servers that a group should end up on. It holds only while the metadata still wants the group on {@code from}. */
     private record Goal(Set<String> from, List<String> to) {}
 
+    /** Why a group moves, the most urgent first. */
+    private enum Purpose {
+        SURVIVAL,
+        MORE_COPIES,
+        BALANCE
+    }
+
     private final Map<Long, Goal> goals = new LinkedHashMap<>();
     private final Map<Long, Long> movedNanos = new HashMap<>();
     private final Set<String> everAvailable = new HashSet<>();
     private Set<String> servers = Set.of();
     private Settings settings = Settings.DEFAULT;
 
-    /** Improves the goals. Only with {@code evenOut} does it do more than add missing copies. */
+    /** Improves the goals. Without {@code evenOut} it only adds missing copies, and mends {@linkplain Survival exposed} groups. */
     void refine(PlacementDraft actual, Crews crews, boolean evenOut, long nowNanos) {
         forgetWhatIsOutOfDate(actual, nowNanos);
         Predicate<GroupEntry> movable = group -> actual.isMovable(actual.group(group.getId()));
+        Predicate<GroupEntry> mendable = group -> actual.isMendable(actual.group(group.getId()));
+        Resizing resizing = new Resizing(actual);
         if (!evenOut
                 && actual.groups().stream()
-                        .filter(new Resizing(actual)::mayGrow)
-                        .filter(movable)
-                        .allMatch(this::isToMove)) {
+                        .filter(group -> resizing.mayGrow(group) || actual.isExposed(group))
+                        .filter(mendable)
+                        .allMatch(group -> hasSafeGoal(actual, group))) {
             return;
         }
         PlacementDraft desired = actual.withoutTransferLimit();
         goals.forEach((id, goal) -> desired.want(desired.group(id), goal.to));
-        if (grow(desired, movable) && evenOut) {
-            Set<Long> onTeams =
-                    new Moves(desired, crews, movable.and(group -> !movedNanos.containsKey(group.getId()))).evenOut();
-            // That includes the metadata, which otherwise stays put, since every server would have to connect to its
-            // new leader.
+        if (grow(desired, mendable)) {
+            if (evenOut) {
+                Set<Long> onTeams = new Moves(
+                                desired, crews, movable.and(group -> !movedNanos.containsKey(group.getId())))
+                        .evenOut();
+                // That includes the metadata, which otherwise stays put, since every server would have to connect to
+                // its new leader.
+                desired.groups().stream()
+                        .filter(group -> !onTeams.contains(group.getId()))
+                        .forEach(group -> spreadOverZones(desired, group, movable));
+            }
             desired.groups().stream()
-                    .filter(group -> !onTeams.contains(group.getId()))
-                    .forEach(group -> spreadOverZones(desired, group, movable));
+                    .filter(desired::isExposed)
+                    .forEach(group -> spreadOverZones(desired, group, mendable));
         }
         for (Entry change : desired.changes()) {
             setGoal(actual.group(change.getGroup().getId()), change.getGroup().getWantedList());
         }
     }
 
-    /** Begins as many of the moves as may be under way at once. Missing copies go first, and the rest only with {@code evenOut}. */
+    private boolean hasSafeGoal(PlacementDraft actual, GroupEntry group) {
+        Goal goal = goals.get(group.getId());
+        return goal != null && !actual.survival().isExposed(group, goal.to);
+    }
+
+    /** Begins as many of the moves as may be under way at once, the most urgent first. Those for balance need {@code evenOut}. */
     void pursue(PlacementDraft actual, boolean evenOut, long nowNanos) {
-        for (boolean growing : evenOut ? List.of(true, false) : List.of(true)) {
+        for (Purpose purpose : Purpose.values()) {
             new LinkedHashMap<>(goals).forEach((id, goal) -> {
-                if ((goal.to.size() > goal.from.size()) == growing && actual.isMovable(actual.group(id))) {
-                    step(actual, actual.group(id), goal.to, nowNanos);
+                GroupEntry group = actual.group(id);
+                if (purposeOf(actual, group, goal) == purpose
+                        && (purpose == Purpose.BALANCE
+                                ? evenOut && actual.isMovable(group)
+                                : actual.isMendable(group))) {
+                    step(actual, group, goal.to, nowNanos);
                 }
             });
         }
+    }
+
+    private static Purpose purposeOf(PlacementDraft actual, GroupEntry group, Goal goal) {
+        if (actual.isExposed(group)) {
+            return Purpose.SURVIVAL;
+        }
+        return goal.to.size() > goal.from.size() ? Purpose.MORE_COPIES : Purpose.BALANCE;
     }
 
     boolean hasGoals() {
@@ -135,13 +166,14 @@ final class DesiredPlacement {
         }
     }
 
-    /** Servers that have kept their replicas need not wait for their turn, as they do not after a shorter absence. */
+    /** Servers that have kept their replicas need not wait for their turn, as they do not after a shorter absence. An exposed group waits for no slow start. */
     private static boolean mayBegin(PlacementDraft actual, GroupEntry group, List<String> newcomers) {
         List<String> empty = newcomers.stream()
                 .filter(server -> !actual.headroom().holds(group, server))
                 .toList();
         return empty.isEmpty()
-                || (actual.canCopy(group, empty) && empty.stream().noneMatch(actual::isInSlowStart));
+                || (actual.canCopy(group, empty)
+                        && (actual.isExposed(group) || empty.stream().noneMatch(actual::isInSlowStart)));
     }
 
     /** A heap may have filled since the goal was set. */

@@ -68,7 +68,7 @@ final class ServerChoice {
      *     crew, and need not be moved once they are full.
      */
     List<String> founders(@Nullable GroupEntry parent, OptionalDouble place, int size) {
-        if (place.isEmpty() && parent != null && canGrow(parent.getWantedList(), size)) {
+        if (place.isEmpty() && parent != null && !layout.isExposed(parent) && canGrow(parent.getWantedList(), size)) {
             return besideParent(parent.getWantedList());
         }
         Crews crews = layout.crews();

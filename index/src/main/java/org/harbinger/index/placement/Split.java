@@ -99,7 +99,7 @@ public final class Split {
             return abandon(seen, child).thenApply(_ -> true);
         }
         List<String> servers = serversOf(seen, child);
-        if (!turns.isFree(seen, child.getId(), servers, 0)) {
+        if (!turns.mayBeFree(seen, child.getId(), servers)) {
             return CompletableFuture.failedFuture(RetryDeadline.notYet(BUSY));
         }
         return shards.read(parent.getId(), ShardRead.newBuilder().setCut(true))

@@ -18,8 +18,17 @@ final class SplitTurns {
 
     private final Map<Long, Turn> byChild = new HashMap<>();
 
+    /** By child, the size of each shard that was refused a turn. Finding a cut is costly, so a split asks first with this size. */
+    private final Map<Long, Integer> refusedSensors = new HashMap<>();
+
+    /** Whether a split may get a turn, for all that is known of its size. */
+    synchronized boolean mayBeFree(Topology metadata, long child, Collection<String> servers) {
+        refusedSensors.keySet().removeIf(id -> !Split.isUnfinished(metadata.group(id)));
+        return isFree(metadata, child, servers, refusedSensors.getOrDefault(child, 0));
+    }
+
     /** Whether a shard of this size may begin to split now, on these servers. */
-    synchronized boolean isFree(Topology metadata, long child, Collection<String> servers, int sensors) {
+    private boolean isFree(Topology metadata, long child, Collection<String> servers, int sensors) {
         byChild.keySet().removeIf(id -> id == child || !Split.isUnfinished(metadata.group(id)));
         return servers.stream().allMatch(server -> {
             long busy = byChild.values().stream()
@@ -35,6 +44,8 @@ final class SplitTurns {
         boolean free = isFree(metadata, child, servers, sensors);
         if (free) {
             take(child, servers, sensors);
+        } else {
+            refusedSensors.put(child, sensors);
         }
         return free;
     }

@@ -68,6 +68,11 @@ public final class VoterPolicy {
         return Math.clamp(affordable, Replicas.SMALLEST_SIZE, limitOf(group));
     }
 
+    /** Judges groups by the best that this policy could give them. */
+    public Survival survival() {
+        return new Survival(zones, this);
+    }
+
     /** How many voters the group would have if its servers had no zones. */
     public int votersWithoutZonesOf(GroupEntry group) {
         return Math.clamp(servers, Replicas.SMALLEST_SIZE, limitOf(group));
