@@ -26,6 +26,14 @@ public final class Stragglers {
     private static final double SLOW_SYNC_MILLIS = 5;
     private static final double TIMES_WORSE = 4;
 
+    /**
+     * The time of an fsync includes its thread's wait for a CPU. So on a server that waits for this share of the time, only an fsync that
+     * outlasts two periods of a CPU quota says anything of the disk.
+     */
+    private static final double STALLED_SHARE = 0.1;
+
+    private static final double LONGEST_STALL_MILLIS = 200;
+
     /** A server that uses this much of its cores is held up by its own work, which would hold up any other too. */
     static final double BUSY = 0.75;
 
@@ -67,7 +75,8 @@ public final class Stragglers {
     }
 
     private static boolean hasSlowDisk(Heartbeat server, Collection<Heartbeat> all) {
-        return isOutlier(server, all, Heartbeat::getSyncMs, SLOW_SYNC_MILLIS);
+        boolean isStalled = server.getStarvedShare() >= STALLED_SHARE;
+        return isOutlier(server, all, Heartbeat::getSyncMs, isStalled ? LONGEST_STALL_MILLIS : SLOW_SYNC_MILLIS);
     }
 
     private static boolean isOutlier(

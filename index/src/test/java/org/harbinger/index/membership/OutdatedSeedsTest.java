@@ -6,6 +6,7 @@ import java.util.List;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.admin.ClusterStatus.Problem;
+import org.harbinger.knownbugs.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** The seeds are s0, s1 and s2. The last has died, and the other two then lose their disks. */
@@ -51,6 +52,19 @@ class OutdatedSeedsTest {
                 .map(Problem::what)
                 .anyMatch(what -> what.startsWith("Server s0 is running on an empty data folder"))
                 .noneMatch(what -> what.contains("s0 does not answer"));
+    }
+
+    @Test
+    @KnownBug(
+            value = "an empty folder cannot tell its cluster from an earlier one: journal/bugs/empty-server-waits-for-seeds.md",
+            failsWith = "the wiped servers that have joined")
+    void shouldJoinByThemselvesThoughNoSeedHasData() {
+        wipeTwo();
+        cluster.runSeconds(60);
+
+        assertThat(WIPED)
+                .as("the wiped servers that have joined")
+                .allMatch(server -> cluster.node(server).topology().version() > 0);
     }
 
     private void wipeTwo() {

@@ -12,6 +12,7 @@ import org.harbinger.index.MetadataWaits;
 import org.harbinger.index.TestCluster;
 import org.harbinger.sim.NetworkConditions;
 import org.harbinger.sim.SimDisk;
+import org.harbinger.knownbugs.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -45,6 +46,21 @@ class ControlSeatsTest {
         gone.forEach(seat -> MetadataWaits.assertWaitsFor(cluster, seat + ", which does not answer"));
         MetadataWaits.goOn(cluster);
         cluster.assertHolds(sensors);
+    }
+
+    @Test
+    @KnownBug(
+            value = "the drained server keeps no trace of a recovery: journal/bugs/power-cut-beside-drained-server.md",
+            failsWith = "a complete answer after the power cut")
+    void shouldGoOnByItselfAfterAPowerCutBesideADrainedServerAndADeadOne() {
+        create(5);
+        cluster.await(cluster.admin().drain("s4", true));
+        cluster.settle();
+        cluster.machine("s3").losePower();
+
+        powerCut(cluster, cluster.running(), 120);
+
+        assertThat(cluster.completeIds("s0")).as("a complete answer after the power cut").isPresent();
     }
 
     /** No server has a mark, as under Helm. */

@@ -130,6 +130,18 @@ class StragglersTest {
         assertThat(afterASecond()).isEmpty();
     }
 
+    @Test
+    void aDiskIsNotBlamedForTheWaitsOfAServerThatIsShortOfCpu() {
+        servers.forEach(server -> server.setSyncMs(1));
+        servers.getFirst().setStarvedShare(0.15f).setSyncMs(30);
+        afterASecond();
+        assertThat(cluster.getSlowDiskServersList()).isEmpty();
+
+        servers.getFirst().setSyncMs(500);
+        afterASecond();
+        assertThat(cluster.getSlowDiskServersList()).containsExactly("s0");
+    }
+
     private void useOnOthers(float cores) {
         servers.subList(1, 5).forEach(server -> server.setUsedCores(cores));
     }

@@ -29,6 +29,7 @@ class UnevenClusterTest {
             changeSomething();
             if (random.nextBoolean() || change == CHANGES) {
                 assertThat(restsWithin(MOST_ROUNDS)).as("the moves end").isTrue();
+                waitOutDarkZones();
                 assertThatEveryGroupIsWhole();
             } else {
                 restsWithin(random.nextInt(4));
@@ -57,6 +58,18 @@ class UnevenClusterTest {
     private void loseIfBearable(Server server) {
         if (cluster.canLose(server.name())) {
             cluster.change(server.withDown(true));
+        }
+    }
+
+    /** A zone that is away keeps its places for ten minutes, in which nothing moves. */
+    private void waitOutDarkZones() {
+        Topology atRest = cluster.topology();
+        boolean keepsPlaces = atRest.groups().stream()
+                .flatMap(group -> group.getWantedList().stream())
+                .distinct()
+                .anyMatch(server -> DarkZones.keepsPlaces(atRest, atRest.requireServer(server)));
+        for (int second = 0; keepsPlaces && second <= 600; second++) {
+            assertThat(restsWithin(MOST_ROUNDS)).as("the moves end").isTrue();
         }
     }
 

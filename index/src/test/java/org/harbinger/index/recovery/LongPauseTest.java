@@ -3,6 +3,7 @@ package org.harbinger.index.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.harbinger.index.Rescues;
 import org.harbinger.index.TestCluster;
 import org.harbinger.knownbugs.KnownBug;
 import org.junit.jupiter.api.Test;
@@ -30,9 +31,27 @@ class LongPauseTest {
         cluster.assertHolds(cluster.register(21));
     }
 
+    /** The two hear the same as in the test below. */
+    @Test
+    void shouldAcknowledgeNoWriteWhenTheThirdWasRescuedDuringThePause() {
+        cluster.register(20);
+        cluster.settle();
+        List<String> paused = List.of("s0", "s1");
+        paused.forEach(server -> cluster.machine(server).pause());
+        cluster.machine("s2").losePower();
+        cluster.runSeconds(60);
+        TestCluster next = Rescues.replace(cluster, List.of("s2"));
+        assertThat(next.listAll()).hasSize(20);
+
+        paused.forEach(server -> cluster.machine(server).resume());
+
+        cluster.refusal(cluster.registry().delete("d0"));
+        assertThat(cluster.completeIds("s0")).isEmpty();
+    }
+
     @Test
     @KnownBug(
-            value = "the two cannot tell that no recovery went on from the third",
+            value = "the two cannot tell that the third was not rescued into a new cluster",
             failsWith = "a complete answer after the pause")
     void shouldGoOnWhenBothOthersWerePaused() {
         cluster.register(20);

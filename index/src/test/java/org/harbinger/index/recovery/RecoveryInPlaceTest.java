@@ -41,7 +41,12 @@ class RecoveryInPlaceTest {
         FINISHED
     }
 
-    record Size(int voters, int servers) {}
+    /** @param drained whether the servers without a vote were drained, and not just dropped for a moment */
+    record Size(int voters, int servers, boolean drained) {
+        Size(int voters, int servers) {
+            this(voters, servers, false);
+        }
+    }
 
     private static final ApiKey KEY = new ApiKey("app", "secret", 5);
 
@@ -106,6 +111,12 @@ class RecoveryInPlaceTest {
         startAfter(cluster, copy.equals(leader) ? List.of() : List.of(leader), 0);
         followTheAdvice();
         assertHeals();
+    }
+
+    /** A drained server holds nothing, but can make up a recovery's majority. So it cannot be left out when a holder is to be spared. */
+    @Test
+    void shouldLoseNoWriteIfADrainedServerMadeUpTheMajority() {
+        shouldLoseNoWriteIfTheLostServersReturnBesideASurvivorOnAnOldCopy(new Size(4, 5, true), Step.TAKEN_OVER);
     }
 
     @ParameterizedTest
@@ -183,6 +194,10 @@ class RecoveryInPlaceTest {
         cluster.runSeconds(10);
         cluster.settle();
         List<String> all = cluster.running();
+        if (size.drained()) {
+            all.subList(voters, servers).forEach(server -> cluster.await(cluster.admin().drain(server, true)));
+            cluster.settle();
+        }
         all.subList(voters, servers).forEach(server -> cluster.machine(server).losePower());
         cluster.runSeconds(8);
         assertThat(metadataOn("s0").status().voters()).hasSize(voters);
