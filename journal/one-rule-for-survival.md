@@ -48,3 +48,8 @@ Before, 10 of its 16 cases ended with a group that had no majority. Now none doe
 - Those moves now compete with a bulk load for disks and links.
 - After a cut or a pause, a server passes `/readyz` a second or so later.
 - A cut of 5 to 8 s can end before the server notices it. Such a server never fails `/readyz`, and lacks its votes for a moment afterwards. `status` shows that.
+
+## A test that was wrong
+
+Seed 1 of `UnevenClusterTest` failed with the new order of moves. It expected no group to list a dead server once nothing moved, though a zone that is away keeps its places for ten minutes.
+The old code failed that check in 34 of 400 seeds, and the new in 35. Every one that we looked at had such a zone, or one that had only just returned. The test now lets the ten minutes pass in that state, and then makes the same check.

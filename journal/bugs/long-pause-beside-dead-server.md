@@ -11,3 +11,7 @@
 **Test.** `LongPauseTest`
 
 **What remains.** If both others were paused, a recovery may have gone on from the third meanwhile. The two hear the same silence whether it is dead, or recovered and cut off, so they must wait in both cases. `shouldGoOnWhenBothOthersWerePaused` is expected to fail.
+
+**Looked at again.** That reason is out of date, since a recovery in place now needs two servers of three. But a rescue needs only the third one's folder, and calls nobody. An operator who finds two servers frozen for minutes may well run one.
+The two then wake to the same silence as beside a dead server, and whatever they acknowledged would be missing from the new cluster. `shouldAcknowledgeNoWriteWhenTheThirdWasRescuedDuringThePause` shows that the wait prevents that.
+The manual does not promise that a rescue stops running servers, so the wait could be dropped without breaking its word. We keep it, because it trades one command for lost writes.

@@ -454,10 +454,12 @@ final class StatusCheck {
         if (!exposed.isEmpty()) {
             note(
                     Health.DEGRADED,
-                    name(exposed) + " copies that would not outlive the loss of some server or zone, though the servers allow that.",
+                    name(exposed)
+                            + " copies that would not outlive the loss of some server or zone, though the servers allow that.",
                     "Stop no other server until this clears. "
                             + obstacleToRepair(exposed)
-                                    .orElse("Copies move by themselves, if the servers of the other zones have the heap and disk for them."));
+                                    .orElse(
+                                            "Copies move by themselves, if the servers of the other zones have the heap and disk for them."));
         }
     }
 

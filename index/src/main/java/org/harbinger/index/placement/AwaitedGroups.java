@@ -46,8 +46,9 @@ final class AwaitedGroups {
         boolean awaitsMoves = awaitsMoves();
         return topology.groups().stream()
                 .filter(group -> (!votes.test(group.getId()) && countsOnVote(group, kept.test(group.getId())))
-                        || (awaitsMoves && exposedSeats(group).anyMatch(seats -> menders(seats)
-                                .contains(self))))
+                        || (awaitsMoves
+                                && exposedSeats(group)
+                                        .anyMatch(seats -> menders(seats).contains(self))))
                 .toList();
     }
 

@@ -8,13 +8,13 @@ import java.util.stream.Collectors;
 import org.harbinger.cluster.ClusterException;
 import org.harbinger.cluster.Group;
 import org.harbinger.cluster.Replicas;
+import org.harbinger.index.calls.Futures;
 import org.harbinger.index.metadata.MetadataCache;
 import org.harbinger.index.metadata.MetadataWatch;
 import org.harbinger.index.metadata.Reachability;
 import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.metadata.wire.GroupEntry;
 import org.harbinger.runtime.Clock;
-import org.harbinger.index.calls.Futures;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,7 +89,9 @@ public final class Rejoining {
     }
 
     private void watchForAbsence() {
-        if (wasPaused() || reachability.isCutOff() || (current == null && metadata.topology().isDown(self))) {
+        if (wasPaused()
+                || reachability.isCutOff()
+                || (current == null && metadata.topology().isDown(self))) {
             begin(true);
         }
         watchedNanos = clock.monotonicNanos();
@@ -131,8 +133,7 @@ public final class Rejoining {
 
     /** What is known since the server was last found absent. An answer to a question from before that counts for nothing. */
     private final class Return {
-        private final Set<Long> held =
-                replicas.groups().stream().map(Group::id).collect(Collectors.toSet());
+        private final Set<Long> held = replicas.groups().stream().map(Group::id).collect(Collectors.toSet());
         private final Set<Long> unconfirmed;
         private final Set<Long> stuck = new HashSet<>();
         private int lastMissing;

@@ -65,7 +65,9 @@ public final class Resizing {
         int count = group.getWantedCount();
         int size = layout.policy().votersOf(group);
         boolean isTooLarge = count > size || (count < size && layout.policy().hasBlockingZone(group.getWantedList()));
-        if (count > Replicas.SMALLEST_SIZE && isTooLarge && (layout.isExposed(group) ? layout.isMendable(group) : layout.isMovable(group))) {
+        if (count > Replicas.SMALLEST_SIZE
+                && isTooLarge
+                && (layout.isExposed(group) ? layout.isMendable(group) : layout.isMovable(group))) {
             List<String> next = bestServers(group);
             if (next.size() < count) {
                 layout.want(group, next);

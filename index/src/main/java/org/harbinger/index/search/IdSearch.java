@@ -271,6 +271,10 @@ final class IdSearch {
             return;
         }
         complete &= lost.isEmpty();
+        if (!complete && !topology.generation().equals(coordinator.topology().generation())) {
+            // The search went by the map of a history that this server has left since. Another try can be complete.
+            throw new Refusal(Refusal.Code.UNAVAILABLE, "this server has just learned of a later state of its cluster");
+        }
         Rows listed = new Rows(found.size());
         query.sensors().stream()
                 .map(sensor -> found.get(sensor.id()))

@@ -56,7 +56,8 @@ class OutdatedSeedsTest {
 
     @Test
     @KnownBug(
-            value = "an empty folder cannot tell its cluster from an earlier one: journal/bugs/empty-server-waits-for-seeds.md",
+            value =
+                    "an empty folder cannot tell its cluster from an earlier one: journal/bugs/empty-server-waits-for-seeds.md",
             failsWith = "the wiped servers that have joined")
     void shouldJoinByThemselvesThoughNoSeedHasData() {
         wipeTwo();

@@ -10,9 +10,9 @@ import java.util.stream.Stream;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.MetadataWaits;
 import org.harbinger.index.TestCluster;
+import org.harbinger.knownbugs.KnownBug;
 import org.harbinger.sim.NetworkConditions;
 import org.harbinger.sim.SimDisk;
-import org.harbinger.knownbugs.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -60,7 +60,9 @@ class ControlSeatsTest {
 
         powerCut(cluster, cluster.running(), 120);
 
-        assertThat(cluster.completeIds("s0")).as("a complete answer after the power cut").isPresent();
+        assertThat(cluster.completeIds("s0"))
+                .as("a complete answer after the power cut")
+                .isPresent();
     }
 
     /** No server has a mark, as under Helm. */

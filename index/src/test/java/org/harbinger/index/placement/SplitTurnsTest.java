@@ -21,7 +21,8 @@ class SplitTurnsTest {
                 .addAllEntries(LongStream.of(3, 4)
                         .mapToObj(id -> Entries.of(GroupEntry.newBuilder()
                                 .setId(id)
-                                .setShard(ShardEntry.newBuilder().setKind("dock").setParent(id - 2))))
+                                .setShard(
+                                        ShardEntry.newBuilder().setKind("dock").setParent(id - 2))))
                         .toList())
                 .build());
         SplitTurns turns = new SplitTurns();

@@ -195,7 +195,8 @@ class RecoveryInPlaceTest {
         cluster.settle();
         List<String> all = cluster.running();
         if (size.drained()) {
-            all.subList(voters, servers).forEach(server -> cluster.await(cluster.admin().drain(server, true)));
+            all.subList(voters, servers)
+                    .forEach(server -> cluster.await(cluster.admin().drain(server, true)));
             cluster.settle();
         }
         all.subList(voters, servers).forEach(server -> cluster.machine(server).losePower());

@@ -97,7 +97,8 @@ public final class ClusterRoutes {
         }
         if (node.isRejoining()) {
             throw new Refusal(
-                    Refusal.Code.UNAVAILABLE, "this server has started or returned, and has yet to get all its copies back");
+                    Refusal.Code.UNAVAILABLE,
+                    "this server has started or returned, and has yet to get all its copies back");
         }
         if (request.parameters().flag("caught_up") && !node.isCaughtUp()) {
             throw new Refusal(Refusal.Code.UNAVAILABLE, "some of this server's replicas are still catching up");
