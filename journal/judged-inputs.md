@@ -27,3 +27,17 @@ The figure is now also null if they could lift it to its double plus 0.001.
 
 A cell's `probability` is a mean, and a map is coloured by that alone. Taking NaN for each distrusted sensor was our first plan. But nothing polls a sensor that nobody asks about, so most of a quiet city would be grey, and the manual promises the chances of a usual day there.
 Leaving out only the distrusted sensors that are sure would bias the mean, and `expected_matches` with it. So the sums stay, and a sure mean is left out unless half of the cell's sensors have that label. Labels are judged inputs, and the grid that servers exchange is unchanged.
+
+## The cost: how many more figures are null
+
+We asked a demo of 10,000 sensors the same questions under 0.5.0 and with these rules, about 15 s after its start and with `demand=none`. They were 40 circles for each of four kinds, each with `at_least` 1 and 5. The bays of each circle were also asked for as one group.
+
+| Evidence | Null counts of 320, before | After | Null groups of 40, before | After |
+|---|--:|--:|--:|--:|
+| About 90 s old, within each kind's `max_age_s` | 31 | 32 | 0 | 0 |
+| All older than the search's `max_age_s` | 31 | 320 | 0 | 40 |
+
+So little changes where evidence is fresh. Where it has all run out, as it does in a place that nobody has asked about for hours, every figure is now null until sensors are read. A count does not wait by default, so its first answer there is null.
+
+The replay of `day-blocks` was not run again, because the machine was overloaded. So we do not know whether it still passes its gates. Its scorer counts a null as "no", and as unchecked.
+The baselines still take every forecast for their groups, as they did.

@@ -83,6 +83,8 @@ def check_chance(search: Search, group: Json, where: Json) -> None:
     if group["probability"] is not None:
         at_least = search.query["at_least"]
         least = (group["best"]["probability"] or 0) if at_least == 1 else 0
+        # An unchecked sensor may be one whose forecast does not count. Beside that, a figure under 0.5 is null.
+        least = min(least, 0.5) if group["best"]["label"] == "unchecked" else least
         fits = least - ROUNDING <= group["probability"] <= group["expected_matches"] / at_least + ROUNDING
         search.expect("P158", "a group's probability fits its sensors'", fits, where, group)
 

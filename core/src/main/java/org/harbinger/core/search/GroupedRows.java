@@ -70,7 +70,7 @@ public record GroupedRows(List<SensorGroup> groups, Rows best) {
 
     private static boolean isSurer(Rows all, int row, int other) {
         int order = Integer.compare(all.labelOrdinal(row), all.labelOrdinal(other));
-        order = order != 0 ? order : TopOrder.likelierFirst(all.probability(row), all.probability(other));
+        order = order != 0 ? order : TopOrder.likelierFirst(all.trustedChance(row), all.trustedChance(other));
         order = order != 0 ? order : Double.compare(all.distanceMeters(row), all.distanceMeters(other));
         return (order != 0 ? order : compareIds(all, row, other)) < 0;
     }

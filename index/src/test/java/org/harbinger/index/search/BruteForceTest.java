@@ -414,6 +414,10 @@ class BruteForceTest {
             assertThat(group.counts().inScope()).as("%s", query).isEqualTo(own.size());
             assertThat(own)
                     .anyMatch(known -> known.sensor.id().equals(answer.rows().id(group.best())));
+            assertThat(answer.rows().isTrusted(group.best())
+                            || own.stream().noneMatch(known -> known.trusted && label(query, known) != Label.REJECTED))
+                    .as("the best of %s is no distrusted sensor, if it has a better", group)
+                    .isTrue();
             sumsOf(query, own).assertAllows(group.probability(), group + " of " + query);
         }
         assertThat(members.values())

@@ -301,6 +301,7 @@ final class Run implements Surroundings {
             int row = rows.add(ids[sensor], label, probability);
             if (request.query().mode() == Mode.GROUPS) {
                 Sensor own = sensors.get(sensor);
+                rows.setTrusted(row); // A baseline's groups go by every forecast.
                 rows.setPlace(
                         row,
                         own.lat(),
