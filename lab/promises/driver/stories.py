@@ -61,7 +61,9 @@ class Story:
     def moment(self) -> float:
         """A time that is clearly after the last step, and before the next."""
         sleep(2 * APART_S)
-        return now() - 1000 * APART_S
+        millis = int(now() - 1000 * APART_S)
+        # A whole second stands for any moment of it. Stories take this time and the one before it to be exact.
+        return millis - 2 if millis % 1000 < 2 else millis
 
     def line(self, taken: float, **fields: Any) -> Json:
         return {"id": self.id, "taken_at": rfc_3339(taken), **fields}

@@ -377,8 +377,7 @@ class ApiTest {
         }
         String rows = "[{'id':'weir','value':2,'taken_at':'%s'},{'id':'weir','value':NaN,'taken_at':'%s'}]"
                 .formatted(time.plusSeconds(4), time.plusSeconds(6));
-        JsonNode report =
-                call(200, "POST", "/v1/readings", rows, operator());
+        JsonNode report = call(200, "POST", "/v1/readings", rows, operator());
         assertThat(report.at("/refused/0/id").asString()).isEqualTo("weir");
         assertThat(report.at("/refused/0/detail").asString()).contains("NaN").doesNotContain("enable");
         assertThat(ok("GET", "/v1/sensors/weir/estimate", "").path("doubt").asString())
