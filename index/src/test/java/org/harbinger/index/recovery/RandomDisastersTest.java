@@ -1,5 +1,6 @@
 package org.harbinger.index.recovery;
 
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -56,6 +57,7 @@ class RandomDisastersTest {
     private boolean diskLost;
 
     private long backupMark;
+    private boolean faultsStrikeTakeOver;
 
     /** Whether the operator resumes the gateways after a rescue only once the lost servers are back. */
     private boolean confirmsLate;
@@ -87,6 +89,18 @@ class RandomDisastersTest {
         random.nextInt();
         cluster = new TestCluster(seed, random.nextBoolean() ? 3 : 4 + random.nextInt(4));
         traffic = new Traffic(cluster, random);
+        survive();
+    }
+
+    /** Of three servers two are usually lost, which takes a rescue. */
+    @ParameterizedTest
+    @MethodSource("evenSeeds")
+    void shouldLoseNothingMoreIfFaultsStrikeTheRestoreOfARescue(long seed) {
+        random = new Random(seed * 7_919 + 4);
+        random.nextInt();
+        cluster = new TestCluster(seed, 3);
+        traffic = new Traffic(cluster, random);
+        faultsStrikeTakeOver = true;
         survive();
     }
 
@@ -283,8 +297,27 @@ class RandomDisastersTest {
         servers = cluster.running();
         lost.clear();
         cluster.takeGateways();
+        if (faultsStrikeTakeOver) {
+            interruptTakeOver();
+        }
         cluster.await(Rescues.restore(cluster.node(), rescued, !confirmsLate));
         traffic.moveTo(cluster);
+    }
+
+    /** The server that takes the restore loses power at some step, alone or with others. The operator then runs it again. */
+    private void interruptTakeOver() {
+        for (int tries = 1 + random.nextInt(3); tries > 0; tries--) {
+            String asked = any(servers);
+            CompletableFuture<?> run = Rescues.restore(cluster.node(asked), rescued, !confirmsLate);
+            cluster.sim.runUntil(run::isDone, Duration.ofMillis(random.nextInt(1 << random.nextInt(4, 13))));
+            List<String> struck = servers.stream()
+                    .filter(server -> server.equals(asked) || random.nextInt(3) == 0)
+                    .toList();
+            tell("power loss of " + struck + (run.isDone() ? " after" : " during") + " the take-over");
+            struck.forEach(server -> cluster.machine(server).losePower());
+            struck.forEach(cluster::start);
+            cluster.runSeconds(15);
+        }
     }
 
     /** Lost and rescued servers start by mistake, on their folders or on empty ones, perhaps while the new cluster is away. */
