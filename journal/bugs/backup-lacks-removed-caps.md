@@ -11,6 +11,6 @@ The other cure was to cap every new id at 25 in such a cluster. That is too much
 
 **Tests.** `ReadCapTest.shouldOutlastARemovalAndThenARestoreIntoANewCluster`, which was an expected failure, and `TakeOverTest.aRemovedSensorsCapGoesThroughTwoBackups`.
 
-**Cost.** A backup goes through the directory once more, with one request for each page of ids.
+**Cost.** A backup goes through the directory once more, with one request for each 2,000 ids. The first version did not charge a page to its caller, and `LargestInputsTest` filled the heap with 400 such requests.
 
 **Left.** The caps are read before the sensors, so one that is removed while the backup runs can be in neither part. A sensor of which a forced recovery finds no copy has no cap either, since nothing is left that knows it.

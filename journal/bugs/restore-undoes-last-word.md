@@ -8,6 +8,6 @@
 
 **Fix.** From cluster version 11, the tombstone's order and the backup's row go through [the same join](../restore-over-registered-sensors.md) as a registered sensor's. If the tombstone's is later, the sensor comes back with only its habits.
 
-**Test.** `OrderAcrossRestoreTest.aRestoreAfterARemovalUndoesNoLaterPush`.
+**Test.** `OrderAcrossRestoreTest.aRestoreAfterARemovalUndoesNoLaterPush`. `RestoredNumbersTest` expected the older reading to be shown, which was this bug. It now checks the number of the next reading, and that of a restored one which is still the latest.
 
 **Cost.** Such a sensor is unchecked until its next reading, where it had a forecast from the backup's.

@@ -376,21 +376,24 @@ public final class Directory implements Registry {
 
     /** One page of the read caps that removed sensors have left, by id. The cursor is null after the last. */
     public record RemovedCaps(
-            Map<String, Integer> caps, @Nullable String nextCursor) {}
+            Map<String, Integer> caps, @Nullable String nextCursor) {
+        /** The ids that a page covers. They fit in the least heap. */
+        public static final int PAGE_ROWS = 2_000;
+    }
 
     /** See {@link org.harbinger.index.admin.Admin#removedCaps}. */
     public CompletableFuture<RemovedCaps> removedCaps(@Nullable String cursor) {
         return metadata.serve(deadline -> deadline.retry(metadata::refresh).thenCompose(topology -> {
             Share all = new Share(0, 1);
             ListCursor at = ListCursor.parse(cursor, all, topology);
-            return deadline.retry(() -> partitions.page(at.partition(), at.row(), MAX_BATCH))
+            return deadline.retry(() -> partitions.page(at.partition(), at.row(), RemovedCaps.PAGE_ROWS))
                     .thenApply(rows -> new RemovedCaps(
                             rows.stream()
                                     .filter(row -> row.getTombstone().getReadCap() != ReadCaps.NONE)
                                     .collect(Collectors.toMap(
                                             Row::getId,
                                             row -> row.getTombstone().getReadCap())),
-                            at.next(rows.size(), MAX_BATCH, all, topology)));
+                            at.next(rows.size(), RemovedCaps.PAGE_ROWS, all, topology)));
         }));
     }
 

@@ -254,6 +254,7 @@ public final class RestoreRoutes {
     }
 
     private Map<String, Object> removedCaps(Request request) {
+        request.holdRows(Directory.RemovedCaps.PAGE_ROWS);
         Directory.RemovedCaps page =
                 admin.removedCaps(request.parameters().optional("cursor")).join();
         String next = page.nextCursor();
@@ -268,6 +269,7 @@ public final class RestoreRoutes {
                                 fields.allowOnly(List.of("id", "read_cap")).text("id"), fields.integer("read_cap", 0)))
                 .all(Registry.MAX_BATCH)
                 .forEach(cap -> caps.merge(cap.getKey(), cap.getValue(), Math::min));
+        request.holdRows(caps.size());
         request.write(() -> admin.restoreRemovedCaps(caps));
         return Map.of("saved", caps.size());
     }
