@@ -115,7 +115,12 @@ public final class HeapBudget {
         return Heartbeat.newBuilder()
                 .setHeapShare(share(groups, heapBytes))
                 .setUsableHeapBytes(usable(heapBytes))
-                .setCrowded(emptyBytes(groups.size()) >= CROWDED_SHARE * usable(heapBytes));
+                .setCrowded(isCrowded(groups.size(), usable(heapBytes)));
+    }
+
+    /** Whether more than so many replicas would leave too little heap for their sensors. False if the heap is not known. */
+    static boolean isCrowded(int replicas, long usableBytes) {
+        return usableBytes > 0 && emptyBytes(replicas) >= CROWDED_SHARE * usableBytes;
     }
 
     /** Whether two heartbeats call for different refusals. */

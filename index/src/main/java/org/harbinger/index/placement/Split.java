@@ -47,7 +47,7 @@ public final class Split {
     private static final Logger LOG = LoggerFactory.getLogger(Split.class);
 
     /** Below this, a new replica takes about as much heap as a split saves in spare room. */
-    private static final int SMALL_SHARD_SENSORS = 2_000;
+    static final int SMALL_SHARD_SENSORS = 2_000;
 
     private static final String BUSY = "its servers are busy with other splits";
 

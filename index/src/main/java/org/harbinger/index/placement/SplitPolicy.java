@@ -49,7 +49,8 @@ final class SplitPolicy {
                         group -> -layout.load(group).sensors() / Settings.DEFAULT.shardSensors()))
                 .toList();
         for (GroupEntry group : largestFirst) {
-            if (isDue.test(group)) {
+            boolean isSmall = layout.load(group).sensors() < Split.SMALL_SHARD_SENSORS;
+            if (isDue.test(group) && !(isSmall && layout.crowdsAServer())) {
                 split(group);
                 shards.merge(group.getShard().getKind(), 1, Integer::sum);
             }
