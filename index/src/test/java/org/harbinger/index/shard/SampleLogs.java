@@ -227,7 +227,7 @@ final class SampleLogs {
         if (!state.hasArms()) {
             push.setSource(random.nextInt(3));
             if (random.nextInt(4) == 0) {
-                push.setSpanMs(random.nextInt(3) * random.nextInt(20_000));
+                push.setSpanMs((long) random.nextInt(3) * random.nextInt(20_000));
             }
             if (random.nextInt(8) == 0) {
                 return push.setUnknown(true)
