@@ -21,15 +21,28 @@ final class WakePeriods {
 
     /** A sensor that is heard for the first time has slept for at least as long as this leader has listened. */
     void note(int slot, int slots, long nowMillis) {
-        if (slot >= wokeMillis.length) {
-            wokeMillis = Arrays.copyOf(wokeMillis, slots + slots / 16);
-            periodsMillis = Arrays.copyOf(periodsMillis, wokeMillis.length);
-        }
+        grow(slot, slots);
         long gapMillis = nowMillis - (wokeMillis[slot] == 0 ? begunMillis : wokeMillis[slot]);
         if (Math.abs(gapMillis) >= SAME_WAKE_MILLIS) {
             periodsMillis[slot] = (int) Math.clamp(gapMillis, 0, LONGEST_MILLIS);
         }
         wokeMillis[slot] = nowMillis;
+    }
+
+    /** What is known of a sensor follows it to another slot. */
+    void move(int fromSlot, int toSlot, int slots) {
+        if (fromSlot < wokeMillis.length) {
+            grow(toSlot, slots);
+            wokeMillis[toSlot] = wokeMillis[fromSlot];
+            periodsMillis[toSlot] = periodsMillis[fromSlot];
+        }
+    }
+
+    private void grow(int slot, int slots) {
+        if (slot >= wokeMillis.length) {
+            wokeMillis = Arrays.copyOf(wokeMillis, slots + slots / 16);
+            periodsMillis = Arrays.copyOf(periodsMillis, wokeMillis.length);
+        }
     }
 
     /** 0 for one that has not been heard to wake. */

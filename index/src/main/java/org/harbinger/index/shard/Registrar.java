@@ -345,6 +345,7 @@ final class Registrar {
         state.retire(oldSlot, change);
         int slot = state.install(row.toBuilder().setCarried(carried).build(), change, sentTickMillis);
         table.setFullAtMillis(slot, table.fullAtMillis(oldSlot));
+        state.contents.planner().onMove(oldSlot, slot, command.getAtMs());
         forgetIfElsewhere(slot, carried, command);
     }
 

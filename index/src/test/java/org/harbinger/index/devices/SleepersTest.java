@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.harbinger.api.Area;
@@ -108,6 +109,46 @@ class SleepersTest implements Radio {
     }
 
     @Test
+    void shouldKeepASensorCurrentAfterAnEdit() {
+        assertStaysCurrentAfter(() -> put(DOCK.withAttributes(Map.of("bank", "north"))));
+    }
+
+    @Test
+    void shouldKeepASensorCurrentAfterEveryServerHasRestarted() {
+        assertStaysCurrentAfter(this::restartServers);
+    }
+
+    @Test
+    void shouldLeaveASensorAloneAgainADayAfterARestart() {
+        wakeEveryTwoMinutes();
+        listFor(10);
+        restartServers();
+        cluster.runSeconds(25 * 3_600);
+        contactMillis.clear();
+        put(DOCK.withAttributes(Map.of("bank", "north")));
+        cluster.runSeconds(3 * 3_600);
+
+        assertThat(contactMillis).isEmpty();
+    }
+
+    private void assertStaysCurrentAfter(Runnable change) {
+        wakeEveryTwoMinutes();
+        listFor(10);
+        change.run();
+        cluster.runSeconds(3 * 3_600);
+
+        assertThat(cluster.sim.nowMillis() - contactMillis.getLast()).isLessThan(3_600_000);
+    }
+
+    private void restartServers() {
+        for (String server : cluster.running()) {
+            cluster.machine(server).crash();
+            cluster.start(server);
+            cluster.settle();
+        }
+    }
+
+    @Test
     void shouldLeaveASensorThatNobodyAsksAboutAlone() {
         wakeEveryTwoMinutes();
         cluster.runSeconds(4 * 3_600);
@@ -118,11 +159,7 @@ class SleepersTest implements Radio {
     @Test
     void shouldHearWakeUpsAgainAfterARestartOfTheGatewayAndOfTheServers() {
         cluster.restartGateway("north");
-        for (String server : cluster.running()) {
-            cluster.machine(server).crash();
-            cluster.start(server);
-            cluster.settle();
-        }
+        restartServers();
         listFor(1);
         cluster.restartGateway("north");
         cluster.runSeconds(7);
