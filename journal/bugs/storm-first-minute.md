@@ -26,3 +26,5 @@ None passes, and no mean differs by more than chance, so none was kept. The fail
 [A fourth attempt](../storms-in-proportion.md#a-storms-first-minute), on 24 new towns, found that holding back unconfirmed turns makes half of the error in the unsure bins. It mended nothing.
 
 [A fifth](../following-a-front.md) found the front sooner, which lowered the errors as a storm leaves docks and air. The first minute is still outside it, because the first districts that a front reaches have no warning.
+
+With [the rules of cluster version 11](../heeding-own-readings.md) the first twelve towns pass, but that is chance. Of thirty, three fail, at 0.040 to 0.066, and the mean error is 0.017 as before. The test now asks it of all thirty.

@@ -7,6 +7,7 @@ import java.util.function.IntFunction;
 import org.harbinger.api.Kind;
 import org.harbinger.core.forecast.model.Curve;
 import org.harbinger.core.forecast.model.KindModel;
+import org.harbinger.core.forecast.model.KindSwing;
 import org.harbinger.core.forecast.model.Packing;
 import org.harbinger.core.forecast.model.Predictor;
 import org.harbinger.core.forecast.model.SensorModel;
@@ -40,11 +41,11 @@ final class ModelRows implements StoredModels {
     private final ModelScratch[] scratches = new ModelScratch[SCRATCHES];
     private volatile Page[] pages = {};
 
-    ModelRows(Kind kind, Neighbours neighbours) {
+    ModelRows(Kind kind, Neighbours neighbours, KindSwing kindSwing) {
         this.kind = kind;
         modelBytes = SensorModel.bytes(kind);
         rowBytes = modelBytes + new Curve(kind).bytes();
-        Arrays.setAll(scratches, _ -> new ModelScratch(neighbours));
+        Arrays.setAll(scratches, _ -> new ModelScratch(neighbours, kindSwing));
     }
 
     /** Writer thread only. */
@@ -122,10 +123,10 @@ final class ModelRows implements StoredModels {
 
         private int laterSlot = -1;
 
-        private ModelScratch(Neighbours neighbours) {
+        private ModelScratch(Neighbours neighbours, KindSwing kindSwing) {
             model = new SensorModel(kind);
             track = model.track;
-            predictor = new Predictor(model);
+            predictor = new Predictor(model, kindSwing);
             curve = predictor.curve;
             response = neighbours.responseOf(model, curve);
         }

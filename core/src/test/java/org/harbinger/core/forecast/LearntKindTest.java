@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.harbinger.api.Family;
 import org.harbinger.api.Kind;
+import org.harbinger.core.forecast.model.LearningRules;
 import org.harbinger.core.forecast.model.ModelInternals;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -21,7 +23,18 @@ class LearntKindTest {
     @ParameterizedTest
     @FieldSource("KINDS")
     void anotherClusterThatTakesWhatWasLearntIsNoSurer(Kind kind) {
+        assertNoSurer(kind, LearningRules.CURRENT);
+    }
+
+    @ParameterizedTest
+    @FieldSource("KINDS")
+    void norIsItBeforeAnUpgradeIsFinalized(Kind kind) {
+        assertNoSurer(kind, LearningRules.SHORT_SIGHTED);
+    }
+
+    private static void assertNoSurer(Kind kind, LearningRules rules) {
         Town town = new Town(kind, 1000);
+        town.forecaster.learnBy(rules);
         town.liveliness = 10;
         IntStream.range(0, town.size).forEach(town::read);
         town.run(10 * Town.MINUTE, 5);
@@ -31,8 +44,15 @@ class LearntKindTest {
         double expectedWrong = town.mark(town.usualRange()).expectedWrong();
 
         town.forecaster = town.newForecaster();
+        town.forecaster.learnBy(rules);
         IntStream.range(0, town.size).forEach(slot -> town.forecaster.importModel(slot, old.exportModel(slot)));
-        assertThat(town.mark(town.usualRange()).expectedWrong()).isLessThan(0.7 * expectedWrong);
+        double untaught = town.mark(town.usualRange()).expectedWrong();
+        if (kind.family() == Family.COUNT && rules.learnsKindSwing()) {
+            // The sensors' models show the kind's swing by themselves.
+            assertThat(untaught).isGreaterThan(expectedWrong);
+        } else {
+            assertThat(untaught).isLessThan(0.7 * expectedWrong);
+        }
         town.forecaster.uploadKindModel(old.exportLearnt());
 
         assertThat(town.mark(town.usualRange()).expectedWrong()).isCloseTo(expectedWrong, withinPercentage(10));

@@ -389,6 +389,21 @@ class StormTest {
         assertStaysCalm(town);
     }
 
+    @Test
+    @KnownBug(
+            value = "the first readings after an hour-old history of bays can pass for a storm",
+            failsWith = "expected: 0L but was: [1-9]")
+    void norAreTheyInEveryTown() {
+        Town town = new Town(Kind.PARKING_BAY, SIZE, 2);
+        town.loadHistory(1);
+        town.now += HOUR;
+        town.weather = (slot, calm) -> slot % 8 == 0 ? 0 : calm;
+        for (int round = 0; round < 18; round++) {
+            town.run(10_000, 20);
+            assertThat(disturbed(town, _ -> true)).isZero();
+        }
+    }
+
     private static void assertStaysCalm(Town town) {
         for (int round = 0; round < 18; round++) {
             town.run(10_000, 20);

@@ -276,8 +276,11 @@ public final class ShardState {
     }
 
     private LearningRules learningRules() {
-        if (uses(ClusterVersion.RELEASE_0_5)) {
+        if (uses(ClusterVersion.RELEASE_0_6)) {
             return LearningRules.CURRENT;
+        }
+        if (uses(ClusterVersion.RELEASE_0_5)) {
+            return LearningRules.SHORT_SIGHTED;
         }
         return saferRules() ? LearningRules.UNCORROBORATED : LearningRules.CREDULOUS;
     }

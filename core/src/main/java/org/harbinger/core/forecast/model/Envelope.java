@@ -16,9 +16,10 @@ public enum Envelope {
     /**
      * Version 3 had one liveliness and a watch for storms in place of what neighbours share. Version 4 ended before the
      * onset and the evidence that districts keep besides their hypotheses. Version 5 ended before the terms of their outlooks.
-     * Version 6 had each hypothesis's {@code Extent} in the place of its {@code Corroboration}.
+     * Version 6 had each hypothesis's {@code Extent} in the place of its {@code Corroboration}. Version 7 ended before the
+     * {@link KindSwing} and the districts' {@code SeenChanges}.
      */
-    SHARED_STATE('F', 3, 7, "forecast state"),
+    SHARED_STATE('F', 3, 8, "forecast state"),
     CALIBRATION('P', 1, 1, "calibration");
 
     static final int HEADER_BYTES = 3;

@@ -22,6 +22,7 @@ public final class Learner {
     public final float[] slopes;
 
     public final Onset onset;
+    public final KindSwing swing = new KindSwing();
 
     private final Kind kind;
     private Trainer trainer;
@@ -95,7 +96,7 @@ public final class Learner {
     }
 
     public int bytes() {
-        return Integer.BYTES + trainer.bytes() + Rhythm.BYTES + Onset.BYTES;
+        return Integer.BYTES + trainer.bytes() + Rhythm.BYTES + Onset.BYTES + KindSwing.BYTES;
     }
 
     public void write(ByteBuffer out) {

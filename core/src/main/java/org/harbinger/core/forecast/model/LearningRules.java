@@ -12,6 +12,11 @@ public enum LearningRules {
     CREDULOUS,
     /** The stored state does not say which sensors have confirmed a turn. */
     UNCORROBORATED,
+    /**
+     * A sensor's own jump is forgotten at its next reading, nothing records when sensors were seen to move, and a new sensor's swing is a fixed
+     * guess.
+     */
+    SHORT_SIGHTED,
     CURRENT;
 
     public boolean keepsMoves() {
@@ -57,17 +62,32 @@ public enum LearningRules {
 
     /** Whether a hypothesis stores its {@code Corroboration}, in the place of an {@code Extent}. */
     public boolean storesCorroboration() {
-        return this == CURRENT;
+        return compareTo(SHORT_SIGHTED) >= 0;
     }
 
     /** Whether a turn is told as soon as it is confirmed, and those who hear of it allow for a swift front. */
     public boolean expectsSwiftFronts() {
-        return this == CURRENT;
+        return compareTo(SHORT_SIGHTED) >= 0;
     }
 
     /** Whether moves that cancel out say nothing of how far a sensor follows the next. */
     public boolean dropsUndoneMoves() {
-        return this == CURRENT;
+        return compareTo(SHORT_SIGHTED) >= 0;
+    }
+
+    /** Whether a sensor keeps its anchor after a jump that its district has not shown yet. */
+    public boolean remembersOwnJumps() {
+        return compareTo(CURRENT) >= 0;
+    }
+
+    /** Whether a district learns and stores its {@code SeenChanges}. */
+    public boolean recordsSeenChanges() {
+        return compareTo(CURRENT) >= 0;
+    }
+
+    /** Whether a shard learns and stores its {@link KindSwing}. */
+    public boolean learnsKindSwing() {
+        return compareTo(CURRENT) >= 0;
     }
 
     /** Whether readings teach anything of moves besides their own district's hypotheses. */

@@ -19,6 +19,9 @@ import org.harbinger.api.Kind;
  */
 public final class Predictor {
     private static final float LARGEST_INPUT = 4;
+    /** A sensor's first changes may be small by chance, so its kind's swing is a floor that fades over this many steps. */
+    private static final float NEW_STEPS = 4;
+
     private static final float[] PLAIN_LOG_WEIGHTS = {0, 0, -2};
     private static final float[] PLAIN_LOG_SCALES = {-1.2f, -0.3f, 1.2f};
     private static final long[] PROFILE_OFFSETS_MILLIS = {-HOUR_MILLIS, 0, HOUR_MILLIS / 2, 3 * HOUR_MILLIS / 2};
@@ -37,9 +40,16 @@ public final class Predictor {
     private final Kind kind;
     private final Track track;
     private final Profile profile;
+    private final KindSwing kindSwing;
     private int inputs;
 
+    /** For a model of whose kind nothing is known. */
     public Predictor(SensorModel model) {
+        this(model, new KindSwing());
+    }
+
+    public Predictor(SensorModel model, KindSwing kindSwing) {
+        this.kindSwing = kindSwing;
         this.model = model;
         kind = model.kind;
         track = model.track;
@@ -188,11 +198,14 @@ public final class Predictor {
         float size = Math.max(Math.abs(level), Math.max(profile.highest(), profile.speed()));
         float range = Math.clamp(Maths.narrow(kind.max() - kind.min()), 1e-12f, 1e4f * (size > 1e-12f ? size : 1));
         float least = counts ? 0.2f : 1e-4f * Math.abs(level) + 1e-7f * range;
-        float guess = counts ? 1 : 0.05f * Math.abs(level) + 1e-5f * range;
         float evidence = profile.evidence(UP);
+        float newness = 1 - Math.max(evidence, track.exposed[1]) / NEW_STEPS;
+        float ofKind = kindSwing.at(level);
+        float guess = counts ? Math.max(1, ofKind) : ofKind > 0 ? ofKind : 0.05f * Math.abs(level) + 1e-5f * range;
         float usual = ((profile.rate(UP) + profile.rate(DOWN)) * evidence + 0.2f * guess) / (evidence + 0.2f) + least;
         float slow = (track.moved[1] + 0.3f * usual) / (track.exposed[1] + 0.3f) + least;
         float unit = (track.moved[0] + 0.5f * slow) / (track.exposed[0] + 0.5f) + least;
+        unit = Math.max(unit, newness * ofKind);
         curve.unit = unit;
         plainWalk(counts ? -Maths.log(unit) - 0.5f : -3);
         add(Maths.log(slow / unit) * 2);

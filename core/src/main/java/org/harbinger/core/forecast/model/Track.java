@@ -3,6 +3,7 @@ package org.harbinger.core.forecast.model;
 import java.util.Arrays;
 import org.harbinger.api.Family;
 import org.harbinger.api.Precision;
+import org.jspecify.annotations.Nullable;
 
 /** What a sensor did lately: its last readings, its time in state, its trend and its swing. */
 public final class Track {
@@ -114,6 +115,27 @@ public final class Track {
         anchorSeconds = isEmpty() ? 0 : ageMillis(timeMillis) / 1000f;
         value = next;
         lastMillis = timeMillis;
+    }
+
+    /** An anchor, and how long before the last reading it was. */
+    public record Anchor(float value, float seconds) {}
+
+    public Anchor anchor() {
+        return new Anchor(anchorValue, anchorSeconds);
+    }
+
+    /** Whether the anchor is the reading before the last, rather than one that has been kept. */
+    public boolean isAnchorNew() {
+        // Both times are stored roughly.
+        return anchorSeconds < 1.02f * gapSeconds[0] + 1;
+    }
+
+    /** After a reading, puts back the anchor that the one before had. Null leaves the new one. */
+    public void keep(@Nullable Anchor anchor) {
+        if (anchor != null) {
+            anchorValue = anchor.value;
+            anchorSeconds += anchor.seconds;
+        }
     }
 
     /** Gives the last reading another value. The means and extremes move with it. */

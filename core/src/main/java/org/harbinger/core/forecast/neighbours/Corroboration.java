@@ -35,9 +35,13 @@ final class Corroboration {
     /** @param eastShrink a degree of longitude over one of latitude, about here */
     record Place(float lat, float lon, float eastShrink) {
         private boolean isWithin(float meters, Voucher other) {
-            float around = Math.abs(lon - other.lon);
+            return isWithin(meters, other.lat, other.lon);
+        }
+
+        boolean isWithin(float meters, float otherLat, float otherLon) {
+            float around = Math.abs(lon - otherLon);
             float east = eastShrink * Math.min(around, 360 - around);
-            return Maths.square(lat - other.lat) + east * east <= Maths.square(meters / METERS_PER_DEGREE);
+            return Maths.square(lat - otherLat) + east * east <= Maths.square(meters / METERS_PER_DEGREE);
         }
     }
 

@@ -44,6 +44,7 @@ final class District implements Districts.Area {
     final Lookout lookout = new Lookout();
     volatile Outlook outlook = Outlook.CALM;
     volatile Hedge hedge = Hedge.NONE;
+    volatile SeenChanges seen = SeenChanges.UNRECORDED;
     /** When another shard last told of a move nearby. See {@link Alerts}. */
     volatile long alertedMillis = Track.NEVER;
 
@@ -66,6 +67,7 @@ final class District implements Districts.Area {
         }
         part.publish(terms);
         part.alertedMillis = alertedMillis;
+        part.seen = seen;
         // Whole metres add up alike in any order.
         long[] sums = new long[centre.length];
         for (int axis = 0; axis < centre.length; axis++) {
@@ -185,7 +187,7 @@ final class District implements Districts.Area {
         int places = hypotheses.all().stream()
                 .mapToInt(hypothesis -> Math.max(Extent.BYTES, hypothesis.corroboration.bytes()))
                 .sum();
-        return fixed + hypotheses.bytes() + places + evidenceBytes();
+        return fixed + hypotheses.bytes() + places + evidenceBytes() + seen.bytes();
     }
 
     int evidenceBytes() {

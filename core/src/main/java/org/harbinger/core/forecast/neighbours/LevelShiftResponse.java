@@ -1,5 +1,6 @@
 package org.harbinger.core.forecast.neighbours;
 
+import java.util.function.IntSupplier;
 import org.harbinger.api.Family;
 import org.harbinger.core.forecast.model.Curve;
 import org.harbinger.core.forecast.model.LearningRules;
@@ -51,6 +52,12 @@ final class LevelShiftResponse extends ShiftResponse {
     private static final float OTHER_PACE_CHANCE = 0.2f;
     /** Both fade over this last share of a period. */
     private static final float SETTLING_SHARE = 1 / 8f;
+
+    /** A sensor's own jump and its district's move may be two events, so both accounts keep enough weight to leave it unchecked. */
+    private static final float MOST_AHEAD_CHANCE = 0.85f;
+
+    /** A neighbour's change may begin this long before a sensor's last reading, and still count as having come after it. */
+    private static final long MOST_OVERLAP_MILLIS = 120_000;
 
     /** Moves cancel out if they end this near to where they began, as a share of their path. */
     private static final float UNDONE_SHARE = ChangepointHypothesis.UNDO_DOUBT;
@@ -225,6 +232,40 @@ final class LevelShiftResponse extends ShiftResponse {
                 && (gone / since > 0.5f || isBackAgain(hypothesis, sinceMillis));
     }
 
+    /** Adds this sensor to the seen changes if a reading shows that it has itself gone as the hypothesis has since its last. */
+    SeenChanges noteIn(SeenChanges seen, ChangepointHypothesis hypothesis, double value, IntSupplier idHash) {
+        if (hypothesis.isCalm()) {
+            return seen;
+        }
+        place(hypothesis);
+        float gone = scale.between(track.value, value);
+        return Math.abs(gone) > 2 * ownSpread && hasGoneAlong(hypothesis, fromMillis, value)
+                ? seen.with(idHash.getAsInt(), where, gone > 0, track.lastMillis, atMillis)
+                : seen;
+    }
+
+    /**
+     * Whether the last reading was part of a move, and no sensors nearby prove that it has gone on one way since. One whose change spans
+     * that reading proves nothing if this sensor had gone that way too: both may have shown the same change.
+     */
+    boolean mayHaveStayed(SeenChanges seen, ChangepointHypothesis hypothesis, boolean up) {
+        if (!seen.recorded()) {
+            return false;
+        }
+        place(hypothesis);
+        float way = up ? 1 : -1;
+        float shown = scale.between(track.anchorValue, track.value);
+        boolean jumped = 2 * Math.abs(shown) > leastMove() && isFarFromAnchor(shown);
+        boolean wentThatWay = (jumped && shown * way > 0)
+                || isFarFromAnchor(
+                        hypothesis.distanceToward(way, fromMillis) - hypothesis.distanceToward(way, anchorMillis));
+        if (wentThatWay) {
+            return !seen.haveGoneSince(track.lastMillis - MOST_OVERLAP_MILLIS, up, where, nearbyMeters);
+        }
+        long anchoredMillis = track.lastMillis - (long) (1000 * track.anchorSeconds);
+        return jumped && !seen.wereSeenAfter(anchoredMillis, up, where, nearbyMeters);
+    }
+
     @Override
     float ownSpread() {
         return ownSpread / sizeGain;
@@ -283,11 +324,48 @@ final class LevelShiftResponse extends ShiftResponse {
         if (changeVariance == 0) {
             return alone;
         }
+        float needed = scale.between(track.value, track.value + curve.changeTo(track.value, edge));
+        float inStep = atLeastInStep(hypothesis, edge, needed, alone, untimed);
+        float lead = lead(hypothesis);
+        if (lead == 0) {
+            return inStep;
+        }
+        float left = sizeGain * hypothesis.distance(fromMillis, nowMillis) - lead;
+        float spread = Maths.sqrt(ownSpread * ownSpread + variety(hypothesis) * left * left);
+        float ifAhead = Maths.sigmoid((left - needed) * LOGISTIC_SPREAD / spread);
+        return inStep + chanceAhead(hypothesis) * (ifAhead - inStep);
+    }
+
+    /** How far the sensor went from its anchor to its last reading, beyond what the hypothesis had by then. */
+    private float excess(ChangepointHypothesis hypothesis) {
+        return scale.between(track.anchorValue, track.value) - sizeGain * hypothesis.distance(anchorMillis, fromMillis);
+    }
+
+    /** The part of the hypothesis's distance since the last reading which that reading may have shown already. */
+    private float lead(ChangepointHypothesis hypothesis) {
+        float excess = excess(hypothesis);
+        float next = sizeGain * hypothesis.distance(fromMillis, Math.min(nowMillis, fromMillis + MOST_LEAD_MILLIS));
+        if (excess * next <= 0 || 2 * Math.abs(excess) < leastMove()) {
+            return 0;
+        }
+        return Math.abs(excess) < Math.abs(next) ? excess : next;
+    }
+
+    /** That the sensor is ahead of its district. It grows as the sensor's own life and a usual gain fail to explain its {@link #excess}. */
+    private float chanceAhead(ChangepointHypothesis hypothesis) {
+        float before = sizeGain * hypothesis.distance(anchorMillis, fromMillis);
+        // Two deviations of its own life, and three of its gain, since every keen follower of a slope has some excess.
+        float explained = 4 * varianceFromAnchor() + 9 * variety(hypothesis) * before * before;
+        return MOST_AHEAD_CHANCE * Math.max(0, 1 - explained / Maths.square(excess(hypothesis)));
+    }
+
+    /** After {@link #follow}, for a sensor that keeps its district's time. */
+    private float atLeastInStep(
+            ChangepointHypothesis hypothesis, double edge, float needed, float alone, boolean untimed) {
         // The sensor's own distribution, moved, gives way to a plain bell as the doubt about the move outgrows it.
         float ownVariance = ownSpread * ownSpread;
         float moveVariance = heldAtLimit ? varianceFromLimit(hypothesis) : changeVariance;
         float blurred = moveVariance / (moveVariance + ownVariance);
-        float needed = scale.between(track.value, track.value + curve.changeTo(track.value, edge));
         float spread = Maths.sqrt(ownVariance + moveVariance);
         float bell = Maths.sigmoid((ownChange + change - needed) * LOGISTIC_SPREAD / spread);
         float moved = blurred > 0.9f

@@ -6,6 +6,9 @@ import org.harbinger.core.table.SensorTable;
 
 /** What the moves around a sensor do to its forecast. It only reads what {@link Neighbours} has learnt, on any thread. */
 public final class NearbyMoves {
+    /** Far enough under the usual confidence that the cache's error makes no label sure. */
+    private static final float MOST_UNPROVED = 0.85f;
+
     private final Family family;
     private final SensorTable table;
     private final Districts districts;
@@ -57,6 +60,24 @@ public final class NearbyMoves {
         }
         sensor.lookAt(atMillis);
         return sensor.partHeldBack(outlook);
+    }
+
+    /**
+     * Keeps a chance unsure if it rests on the district having taken the sensor further since a reading that had moved already, and
+     * no sensors nearby have shown that. Call it after {@link #atLeast}.
+     */
+    public float heedingOwnReading(int slot, ShiftResponse sensor, Outlook outlook, double edge, float chance) {
+        boolean up = edge > sensor.track.value;
+        float against = up ? chance : 1 - chance;
+        if (against <= MOST_UNPROVED
+                || outlook.isCalm()
+                || !(sensor instanceof LevelShiftResponse level)
+                || !level.mayHaveStayed(districts.of(slot).seen, outlook.hypotheses().getFirst(), up)) {
+            return chance;
+        }
+        float alone = sensor.curve.atLeast(sensor.track.value, edge, sensor.ageMillis);
+        float most = Math.min(against, Math.max(MOST_UNPROVED, up ? alone : 1 - alone));
+        return up ? most : 1 - most;
     }
 
     /** Whether a sensor's last reading was part of the likeliest move. The outlook must not be calm. */

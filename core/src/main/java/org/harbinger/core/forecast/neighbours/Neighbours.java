@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.IntSupplier;
 import org.harbinger.api.Family;
 import org.harbinger.api.Kind;
 import org.harbinger.core.forecast.model.Curve;
@@ -20,6 +21,7 @@ import org.harbinger.core.forecast.model.SensorModel;
 import org.harbinger.core.forecast.model.Track;
 import org.harbinger.core.forecast.neighbours.Retraction.Witness;
 import org.harbinger.core.table.SensorTable;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a shard's sensors share, at two speeds. The shard and each {@link District} have {@link ResidualFilter}, which tilts and
@@ -45,6 +47,9 @@ public final class Neighbours {
     private static final float LEAST_NEWS_CHANCE = 0.005f;
     /** News is half as likely to come this many districts away. */
     private static final float NEWS_REACH = 3;
+
+    /** A sensor has jumped if it is this many usual swings from its anchor. */
+    private static final float JUMP_SWINGS = 5;
 
     private static final long HEDGE_MILLIS = 2000;
     /** A hedge that is further than this from a move is too small to show in an answer. */
@@ -199,6 +204,33 @@ public final class Neighbours {
         return new Explanation(followed, nearlyAllMoved, keepsAnchor);
     }
 
+    /**
+     * Before a reading is taken in: the anchor to keep although no hypothesis has moved the sensor, or null. A sensor can be the first
+     * to show a move, and only its anchor can later tell that it has made that already.
+     *
+     * @param unseen whether the district will not learn from the reading, so that a run of small steps can hide a move from it
+     */
+    public Track.@Nullable Anchor anchorOfOwnJump(Track track, double value, long timeMillis, boolean unseen, LearningRules rules) {
+        if (!rules.remembersOwnJumps()
+                || kind.family() == Family.TWO_STATE
+                || track.isEmpty()
+                || timeMillis < track.lastMillis) {
+            return null;
+        }
+        float stepSeconds = Profile.STEP_MILLIS / 1000f;
+        // A sensor that pushes on change may have been silent for days before its jump.
+        float seconds = track.isAnchorNew() ? Math.min(track.anchorSeconds, stepSeconds) : track.anchorSeconds;
+        float keptMillis = 1000 * seconds + track.ageMillis(timeMillis);
+        float shown = Math.abs(scale.between(track.anchorValue, track.value));
+        float least = JUMP_SWINGS * scale.usualSwing() * Maths.sqrt(Math.max(1, seconds / stepSeconds));
+        if (Math.abs(scale.between(track.value, value)) > Math.max(least, 2 * shown)) {
+            return null; // A far larger jump begins here.
+        }
+        boolean jumped = shown > least;
+        long mostMillis = jumped ? ShiftResponse.MOST_LEAD_MILLIS : unseen ? Profile.STEP_MILLIS : 0;
+        return keptMillis < mostMillis ? new Track.Anchor(track.anchorValue, seconds) : null;
+    }
+
     /** Returns the likeliest hypothesis of the sensor's district. */
     private ChangepointHypothesis learnMoves(
             int slot, ShiftResponse sensor, double value, long presentMillis, LearningRules rules) {
@@ -211,10 +243,15 @@ public final class Neighbours {
         }
         district.lookout.noteReading();
         district.hypotheses.learn(sensor, value, presentMillis, rules);
+        IntSupplier idHash = () -> Arrays.hashCode(table.idUtf8(slot));
         if (rules.storesCorroboration()) {
-            sensor.corroborate(district.hypotheses.all(), value, () -> Arrays.hashCode(table.idUtf8(slot)));
+            sensor.corroborate(district.hypotheses.all(), value, idHash);
         } else {
             district.assumeCorroboration();
+        }
+        if (rules.recordsSeenChanges() && sensor instanceof LevelShiftResponse level) {
+            SeenChanges seen = district.seen.recorded() ? district.seen : SeenChanges.NONE;
+            district.seen = level.noteIn(seen, district.hypotheses.best(), value, idHash);
         }
         float share = sensor.shareMoved(district.hypotheses.best());
         boolean letsGo = sensor.isLetGo(rules);
@@ -464,6 +501,14 @@ public final class Neighbours {
     public void readOutlooks(ByteBuffer in, boolean withCorroboration) {
         hedgedMillis = in.getLong();
         districts.all().forEach(district -> district.readOutlook(in, withCorroboration));
+    }
+
+    public void writeSeenChanges(ByteBuffer out) {
+        districts.all().forEach(district -> district.seen.write(out));
+    }
+
+    public void readSeenChanges(ByteBuffer in) {
+        districts.all().forEach(district -> district.seen = SeenChanges.read(in));
     }
 
     public void readEvidence(ByteBuffer in) {

@@ -155,7 +155,7 @@ public record Outlook(
                 doubt > 0 ? Math.min(1, doubt) : 0,
                 unconfirmed(hypotheses, nowMillis, noise),
                 clarity * belief.turnsPerSecond(nowMillis, clarity),
-                PATROL_SECONDS / Maths.sqrt(clarity) - (1 - clarity) * belief.unwatchedSeconds(),
+                mostUnreadSeconds(clarity) - (1 - clarity) * belief.unwatchedSeconds(),
                 belief.readMillis(),
                 disturbance,
                 periodMillis);
@@ -297,9 +297,9 @@ public record Outlook(
      *
      * @param unanswered the district's reads that are on their way, each counted by its {@link Terms#clarity}
      */
-    float worth(int slot, long lastMillis, float unanswered, long nowMillis) {
+    float worth(boolean duePatrol, long lastMillis, float unanswered, long nowMillis) {
         float seconds = secondsUnread(nowMillis);
-        float neglect = isDuePatrol(slot, nowMillis) ? PATROL_WORTH : 0;
+        float neglect = duePatrol ? PATROL_WORTH : 0;
         // Only a sensor that was last read before a turn is asked to confirm it, so none is asked twice.
         float confirming = unconfirmed > 0.5f && unanswered < CONFIRMING_AT_ONCE && turnedSince(lastMillis) > 0.5f
                 ? CONFIRMING_WORTH
@@ -309,12 +309,18 @@ public record Outlook(
     }
 
     /** In neighbours' reads, what a patrol of a small district needs beyond its {@link #worth} in order to be made. */
-    float smallPatrolWorth(int slot, int sensors, long nowMillis) {
-        return sensors < LEAST_REPAYING && isDuePatrol(slot, nowMillis) ? PATROL_WORTH * (LEAST_REPAYING - sensors) : 0;
+    static float smallPatrolWorth(int sensors) {
+        return PATROL_WORTH * Math.max(0, LEAST_REPAYING - sensors);
     }
 
-    private boolean isDuePatrol(int slot, long nowMillis) {
-        return secondsUnread(nowMillis) > Math.max(PATROL_SECONDS / 8, patrolSeconds) && isOnPatrol(slot, nowMillis);
+    /** Whether the whole district has gone so long without a reading that it is due a patrol. */
+    boolean isNeglected(long nowMillis) {
+        return secondsUnread(nowMillis) > Math.max(PATROL_SECONDS / 8, patrolSeconds);
+    }
+
+    /** How long a place may go without a reading, if each has this {@link Terms#clarity}. */
+    static float mostUnreadSeconds(float clarity) {
+        return PATROL_SECONDS / Maths.sqrt(clarity);
     }
 
     private float secondsUnread(long nowMillis) {
@@ -337,7 +343,7 @@ public record Outlook(
     }
 
     /** Only a few sensors are on patrol at a time, or all would be read before the first could answer. */
-    private static boolean isOnPatrol(int slot, long nowMillis) {
+    static boolean isOnPatrol(int slot, long nowMillis) {
         return HashCommon.murmurHash3(((nowMillis / (long) (1000 * PATROL_SECONDS)) << 32) | slot) % PATROL_ONE_IN == 0;
     }
 }

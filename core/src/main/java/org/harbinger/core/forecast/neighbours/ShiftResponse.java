@@ -6,6 +6,7 @@ import org.harbinger.api.Family;
 import org.harbinger.core.forecast.model.Curve;
 import org.harbinger.core.forecast.model.LearningRules;
 import org.harbinger.core.forecast.model.Maths;
+import org.harbinger.core.forecast.model.Profile;
 import org.harbinger.core.forecast.model.SensorModel;
 import org.harbinger.core.forecast.model.Track;
 import org.harbinger.core.forecast.neighbours.Corroboration.Place;
@@ -30,6 +31,9 @@ public abstract sealed class ShiftResponse permits StateShiftResponse, LevelShif
      * sensor unchecked, and too little to move the middle of its distribution.
      */
     static final float MOST_UNCONFIRMED = 0.3f;
+
+    /** A sensor may make a move this long before its district dates it, since the others may report only once an hour. */
+    static final long MOST_LEAD_MILLIS = Profile.HOUR_MILLIS;
 
     private static final long STAGGER_REACH_MILLIS = 150_000;
     private static final float LEAST_CHANCE = 0.02f;
@@ -64,8 +68,9 @@ public abstract sealed class ShiftResponse permits StateShiftResponse, LevelShif
     /** The other side of such a step, and the chance of that. */
     private long otherFromMillis;
 
-    private Place where = new Place(0, 0, 1);
-    private float nearbyMeters;
+    Place where = new Place(0, 0, 1);
+    float nearbyMeters;
+
     private float otherChance;
     private float partOfMoves;
 

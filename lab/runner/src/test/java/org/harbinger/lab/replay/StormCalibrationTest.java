@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 class StormCalibrationTest {
 
     /** One town can meet the limit by luck, so each of several must. */
-    private static final int SEEDS = 12;
+    private static final int SEEDS = 30;
 
     @Test
     @KnownBug(
