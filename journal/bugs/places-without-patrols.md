@@ -6,7 +6,9 @@
 
 **Cause.** A patrol fell due by one time for the whole district: that of the last reading which its hypotheses had learnt. With no such reading there was no time at all, and any reading anywhere reset it.
 
-**Fix.** A sensor on patrol is also due if no sensor near it has recent evidence (`Sentinels.isWatched`). That is read from the table, so it needs no stored state and no cluster version. A push counts only for sensors that push too.
+**Fix.** A sensor on patrol is also due if no sensor near it has recent evidence (`Sentinels.isWatched`). That is read from the table, so it needs no stored state. A push counts only for sensors that push too.
+
+**A second cause.** With patrols, the script still failed on real processes: one monitor was read at 75, and nothing followed. A district dates a new turn halfway since its last reading, or five minutes back if it has had none. That was before the end of the history, so the monitor could not have shown such a turn, and none was suggested. From cluster version 11 such a turn is dated just before the reading that shows it. We first dated it halfway since the history, but second readings then passed an older step for a slope: the trial of `YoungShardStormTest` failed on about 40 of 300 seeds, against 8 in 0.5.0 and 8 now. Our property had missed this by allowing eight minutes, which is time for a second patrol. It now allows six.
 
 **Test.** `EveryPlaceIsPatrolledTest`, over 60 seeded fleets.
 

@@ -24,7 +24,7 @@ class EveryPlaceIsPatrolledTest {
     private static final Reporting[] OTHERS = {Reporting.READ, Reporting.ON_A_CLOCK, Reporting.ON_CHANGE};
 
     /**
-     * Eight minutes into a flood.
+     * Six minutes into a flood.
      *
      * @param mingled whether gauges that do not flood stand among those that do
      */
@@ -50,7 +50,10 @@ class EveryPlaceIsPatrolledTest {
             value = "calm gauges that push often pass for a fair sample of the gauges around them",
             failsWith = "Expecting empty but was: ")
     void noGaugeIsSureToBeLowBesideCalmOnesEither() {
-        assertThat(IntStream.range(0, 300).filter(seed -> flood(seed).sureToBeLow > 0).limit(1)).isEmpty();
+        assertThat(IntStream.range(0, 300)
+                        .filter(seed -> flood(seed).sureToBeLow > 0)
+                        .limit(1))
+                .isEmpty();
     }
 
     private static Outcome flood(int seed) {
@@ -67,7 +70,7 @@ class EveryPlaceIsPatrolledTest {
         fleet.add(calm, apart, others, random.nextInt(1, 11) * MINUTE, _ -> 0);
         fleet.runUntil(imported);
         fleet.importHistory(0);
-        long now = flood + 8 * MINUTE;
+        long now = flood + 6 * MINUTE;
 
         fleet.runUntil(now);
 

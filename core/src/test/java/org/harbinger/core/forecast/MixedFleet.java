@@ -134,7 +134,8 @@ final class MixedFleet {
         }
         gauge.dueMillis = switch (gauge.reporting) {
             case ON_A_CLOCK, IN_ROUNDS -> gauge.dueMillis + gauge.periodMillis;
-            case READ, ON_CHANGE, WHEN_ASKED -> atMillis + (long) (gauge.periodMillis * (0.05 + random.nextExponential()));
+            case READ, ON_CHANGE, WHEN_ASKED ->
+                atMillis + (long) (gauge.periodMillis * (0.05 + random.nextExponential()));
         };
         gauge.reportedRise = rise;
         double value = nextCalmValue(gauge) + rise;

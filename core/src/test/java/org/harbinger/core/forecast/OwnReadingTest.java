@@ -33,7 +33,7 @@ class OwnReadingTest {
                     long from = FLOOD + random.nextLong(5 * MINUTE);
                     LongToDoubleFunction rise = PushingGauges.rise(from, length, height);
                     MixedFleet fleet = new MixedFleet(random);
-                    long period = random.nextInt(1, 4) * 10 * MINUTE;
+                    long period = random.nextInt(1, 4) * 10L * MINUTE;
                     fleet.add(60, 0, random.nextBoolean() ? Reporting.IN_ROUNDS : Reporting.ON_A_CLOCK, period, rise);
                     fleet.add(20, 0, Reporting.ON_CHANGE, 20 * MINUTE, rise);
                     fleet.add(10 * random.nextInt(2), 0, Reporting.READ, 30 * MINUTE, rise);
@@ -55,7 +55,8 @@ class OwnReadingTest {
                         default -> _ -> 0;
                     };
                     MixedFleet fleet = new MixedFleet(random);
-                    fleet.add(60, 0, random.nextInt(3) == 0 ? Reporting.READ : Reporting.ON_A_CLOCK, 30 * MINUTE, shared);
+                    fleet.add(
+                            60, 0, random.nextInt(3) == 0 ? Reporting.READ : Reporting.ON_A_CLOCK, 30 * MINUTE, shared);
                     fleet.add(10 * random.nextInt(2), 0, Reporting.ON_CHANGE, 20 * MINUTE, shared);
                     fleet.add(
                             60,

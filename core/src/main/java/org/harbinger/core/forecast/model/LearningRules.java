@@ -85,6 +85,11 @@ public enum LearningRules {
         return compareTo(CURRENT) >= 0;
     }
 
+    /** Whether a sensor can show a turn soon after evidence that taught its district nothing, such as a history. */
+    public boolean datesTurnsAfterEvidence() {
+        return compareTo(CURRENT) >= 0;
+    }
+
     /** Whether a shard learns and stores its {@link KindSwing}. */
     public boolean learnsKindSwing() {
         return compareTo(CURRENT) >= 0;

@@ -38,6 +38,8 @@ final class ChangepointHypotheses {
     /** A reading that is later than this says too little of the present to take the place of what has been read since. */
     private static final long PROMPT_MILLIS = 2 * YOUNG_MILLIS;
 
+    private static final long LEAST_GAP_MILLIS = 200;
+
     private static final int MOST_YOUNG = 6;
     private static final int MOST_OLD = 2;
     private static final float LEAST_WEIGHT = 1e-6f;
@@ -96,7 +98,7 @@ final class ChangepointHypotheses {
     /** The reading weighs the hypotheses as of its own date. They age by {@code presentMillis}, which is later if it came late. */
     void learn(ShiftResponse sensor, double value, long presentMillis, LearningRules rules) {
         long nowMillis = sensor.atMillis;
-        long gapMillis = Math.clamp(nowMillis - readMillis, 200, Profile.STEP_MILLIS);
+        long gapMillis = Math.clamp(nowMillis - readMillis, LEAST_GAP_MILLIS, Profile.STEP_MILLIS);
         long startMillis = nowMillis - gapMillis / 2;
         float seconds = gapMillis / 1000f;
         ChangepointHypothesis best = best();
@@ -147,6 +149,14 @@ final class ChangepointHypotheses {
         unwatchedSeconds = unwatchedSeconds * (1 - sensor.clarity()) + seconds;
         float chance = before.weight * unwatchedSeconds * surprisesPerSecond(before, nowMillis, sensor.clarity());
         long hiddenMillis = nowMillis - (long) (500 * unwatchedSeconds);
+        if (rules.datesTurnsAfterEvidence()
+                && sensor instanceof LevelShiftResponse
+                && sensor.track.lastMillis > readMillis
+                && sensor.track.lastMillis >= hiddenMillis) {
+            // The district has learnt nothing from the sensor's last evidence, but a turn that it shows must have come
+            // after that.
+            hiddenMillis = nowMillis - LEAST_GAP_MILLIS / 2;
+        }
         sensor.suggest(before, value, hiddenMillis, rules, new ShiftResponse.Suggestions() {
             @Override
             public void add(ChangepointHypothesis hypothesis, Move move, float likelihood) {

@@ -72,7 +72,8 @@ public final class NearbyMoves {
         if (against <= MOST_UNPROVED
                 || outlook.isCalm()
                 || !(sensor instanceof LevelShiftResponse level)
-                || !level.mayHaveStayed(districts.of(slot).seen, outlook.hypotheses().getFirst(), up)) {
+                || !level.mayHaveStayed(
+                        districts.of(slot).seen, outlook.hypotheses().getFirst(), up)) {
             return chance;
         }
         float alone = sensor.curve.atLeast(sensor.track.value, edge, sensor.ageMillis);

@@ -210,7 +210,8 @@ public final class Neighbours {
      *
      * @param unseen whether the district will not learn from the reading, so that a run of small steps can hide a move from it
      */
-    public Track.@Nullable Anchor anchorOfOwnJump(Track track, double value, long timeMillis, boolean unseen, LearningRules rules) {
+    public Track.@Nullable Anchor anchorOfOwnJump(
+            Track track, double value, long timeMillis, boolean unseen, LearningRules rules) {
         if (!rules.remembersOwnJumps()
                 || kind.family() == Family.TWO_STATE
                 || track.isEmpty()
