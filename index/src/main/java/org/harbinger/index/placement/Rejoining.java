@@ -131,6 +131,10 @@ public final class Rejoining {
                         metadata.loop());
     }
 
+    private static boolean lacksMajority(@Nullable Throwable failure) {
+        return failure != null && ClusterException.of(failure).reason() == ClusterException.Reason.NO_MAJORITY;
+    }
+
     /** What is known since the server was last found absent. An answer to a question from before that counts for nothing. */
     private final class Return {
         private final Set<Long> held = replicas.groups().stream().map(Group::id).collect(Collectors.toSet());
@@ -204,11 +208,8 @@ public final class Rejoining {
                     : group.getShard().getParent();
             return replicas.unlessStuck(asked, topology.membersOf(asked), Futures.after(metadata.loop(), INQUIRY_NANOS))
                     .handleAsync(
-                            (_, failure) -> failure != null
-                                            && ClusterException.of(failure).reason()
-                                                    == ClusterException.Reason.NO_MAJORITY
-                                    ? stuck.add(group.getId())
-                                    : stuck.remove(group.getId()),
+                            (_, failure) ->
+                                    lacksMajority(failure) ? stuck.add(group.getId()) : stuck.remove(group.getId()),
                             metadata.loop());
         }
     }
