@@ -33,7 +33,7 @@ final class ClientLane {
 
     private static final long SPREAD_NANOS = 5_000_000_000L;
 
-    private final Transport transport;
+    final Transport transport;
     private final SuspendWatch suspends;
     private final GenerationFence generations;
     private final List<ServerLink> links = new ArrayList<>();

@@ -137,10 +137,15 @@ final class HttpCall<T> extends Call<T, ServerLink> {
             if (request.kind() == ApiRequest.Kind.WRITE
                     && message.headers().containsKey(TicketQueue.HEADER)
                     && !lane.hasOneServer()) {
-                silence = new SilenceWatch(lane, attempt.link(), message.body().length, () -> {
-                    callOff();
-                    failed(new IOException("it has gone silent"));
-                });
+                silence = new SilenceWatch(
+                        lane.transport,
+                        (excluded, nowNanos) -> lane.pick(excluded, null, nowNanos),
+                        attempt.link(),
+                        message.body().length,
+                        () -> {
+                            callOff();
+                            failed(new IOException("it has gone silent"));
+                        });
             }
             return this::callOff;
         }

@@ -5,6 +5,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.harbinger.client.transport.Line;
+import org.harbinger.client.transport.Transport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when one try of a write should leave its server. Confined to its lane. See journal/bugs/import-on-a-slow-uplink.md.
@@ -21,7 +23,14 @@ final class SilenceWatch {
     /** A body has this long to show its pace before the first look. */
     private static final long BYTE_NANOS = 10_000;
 
-    private final ClientLane lane;
+    /** Gives a server that is not among these, or null. */
+    interface Picker {
+        @Nullable
+        ServerLink pickBesides(List<ServerLink> excluded, long nowNanos);
+    }
+
+    private final Transport transport;
+    private final Picker others;
     private final ServerLink server;
     private final Runnable leave;
     /** Unlike a link's own pings, these wait for as long as the way takes. */
@@ -36,18 +45,19 @@ final class SilenceWatch {
     private long otherTookNanos;
     private boolean over;
 
-    SilenceWatch(ClientLane lane, ServerLink server, int bodyBytes, Runnable leave) {
-        this.lane = lane;
+    SilenceWatch(Transport transport, Picker others, ServerLink server, int bodyBytes, Runnable leave) {
+        this.transport = transport;
+        this.others = others;
         this.server = server;
         this.leave = leave;
-        movedNanos = lane.nowNanos();
+        movedNanos = transport.monotonicNanos();
         otherAskedNanos = movedNanos;
-        lane.schedule(SILENCE_NANOS + bodyBytes * BYTE_NANOS, this::look);
+        transport.schedule(SILENCE_NANOS + bodyBytes * BYTE_NANOS, this::look);
     }
 
     /** The kernel has taken more of the body. */
     void moved() {
-        long nowNanos = lane.nowNanos();
+        long nowNanos = transport.monotonicNanos();
         longestPauseNanos = Math.max(longestPauseNanos, nowNanos - movedNanos);
         movedNanos = nowNanos;
     }
@@ -62,7 +72,7 @@ final class SilenceWatch {
         if (over) {
             return;
         }
-        long nowNanos = lane.nowNanos();
+        long nowNanos = transport.monotonicNanos();
         long silentNanos = Math.min(nowNanos - movedNanos, nowNanos - server.heardNanos());
         if (server.isDown() && silentNanos >= SILENCE_NANOS) {
             if (nowNanos - otherAskedNanos < silentNanos
@@ -73,12 +83,12 @@ final class SilenceWatch {
             ping(server);
             pingAnother(nowNanos);
         }
-        lane.schedule(LOOK_NANOS, this::look);
+        transport.schedule(LOOK_NANOS, this::look);
     }
 
     private void pingAnother(long nowNanos) {
         asked.add(server);
-        ServerLink other = lane.pick(asked, null, nowNanos);
+        ServerLink other = others.pickBesides(asked, nowNanos);
         asked.remove(server);
         if (other == null) {
             asked.clear();
@@ -92,14 +102,14 @@ final class SilenceWatch {
         if (pings.containsKey(link)) {
             return;
         }
-        long sentNanos = lane.nowNanos();
+        long sentNanos = transport.monotonicNanos();
         pings.put(link, link.line().send(ServerLink.PING, new Line.Listener() {
             @Override
             public void replied(Line.Response response) {
                 pings.remove(link);
                 if (!link.equals(server)) {
                     otherAskedNanos = sentNanos;
-                    otherTookNanos = lane.nowNanos() - sentNanos;
+                    otherTookNanos = transport.monotonicNanos() - sentNanos;
                 }
             }
 
