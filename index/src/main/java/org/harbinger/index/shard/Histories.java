@@ -68,7 +68,7 @@ final class Histories {
         }
         state.newest.set(slot, newest);
         if (saved.hasOutOfServiceAt()) {
-            state.table.setAnsweredOut(slot, SensorRows.interval(saved.getOutOfServiceAt()));
+            state.table.setAnsweredOut(slot, StoredIntervals.read(saved.getOutOfServiceAt()));
             state.table.setFlag(slot, SensorTable.MISSED_SINCE_OUT, saved.getMissedSinceOut());
         } else if (!seen.isOutOfService()) {
             // What the shard holds is older, and the backup's model may have no readings to replace it.

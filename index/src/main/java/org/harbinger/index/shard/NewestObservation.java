@@ -17,7 +17,7 @@ public record NewestObservation(Source source, TimeInterval when, float value, b
     static NewestObservation of(Newest stored) {
         return new NewestObservation(
                 source(stored.getSource()),
-                SensorRows.interval(stored.getWhen()),
+                StoredIntervals.read(stored.getWhen()),
                 stored.getValue(),
                 stored.getDisputed());
     }
@@ -29,7 +29,7 @@ public record NewestObservation(Source source, TimeInterval when, float value, b
     public Newest stored() {
         return Newest.newBuilder()
                 .setSource(source.ordinal())
-                .setWhen(SensorRows.stored(when))
+                .setWhen(StoredIntervals.of(when))
                 .setValue(value)
                 .setDisputed(disputed)
                 .build();

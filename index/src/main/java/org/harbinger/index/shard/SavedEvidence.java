@@ -170,7 +170,7 @@ public record SavedEvidence(Kind kind, Carried here, Carried saved, long nowMill
     private static void dispute(Carried.Builder row) {
         row.setModelOutdated(true).getNewestBuilder().setDisputed(true);
         if (row.getAnsweredOut()) {
-            row.setOutOfServiceAt(SensorRows.stored(
+            row.setOutOfServiceAt(StoredIntervals.of(
                     TimeInterval.noLaterThan(row.getNewest().getWhen().getLatestMs())));
         }
     }

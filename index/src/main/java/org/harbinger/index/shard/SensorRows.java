@@ -14,7 +14,6 @@ import org.harbinger.core.table.UplinkSchedules.Schedule;
 import org.harbinger.index.shard.old.Arms;
 import org.harbinger.index.shard.old.OldRules;
 import org.harbinger.index.shard.wire.Carried;
-import org.harbinger.index.shard.wire.Interval;
 import org.harbinger.index.shard.wire.LastReading;
 import org.harbinger.index.shard.wire.LastReport;
 import org.harbinger.index.shard.wire.LatestPush;
@@ -89,7 +88,7 @@ public record SensorRows(
         }
         TimeInterval outOfService = table.outOfServiceTime(slot);
         if (!outOfService.isUnknown()) {
-            carried.setOutOfServiceAt(stored(outOfService));
+            carried.setOutOfServiceAt(StoredIntervals.of(outOfService));
         }
         Schedule schedule = uplinks.get(slot);
         List<LatestPush> latest = latestPushes.stored(slot);
@@ -158,15 +157,6 @@ public record SensorRows(
     long debtMillis(int slot) {
         ShardState.Unanchored waiting = unanchored.isEmpty() ? null : unanchored.get(table.id(slot));
         return waiting != null ? waiting.debtMillis() : Math.max(0, table.fullAtMillis(slot) - tickMillis);
-    }
-
-    static TimeInterval interval(Interval stored) {
-        return new TimeInterval(stored.hasEarliestMs() ? stored.getEarliestMs() : Long.MIN_VALUE, stored.getLatestMs());
-    }
-
-    public static Interval.Builder stored(TimeInterval interval) {
-        Interval.Builder stored = Interval.newBuilder().setLatestMs(interval.latestMillis());
-        return interval.isDated() ? stored.setEarliestMs(interval.earliestMillis()) : stored;
     }
 
     private int firstFrom(long cell, int[] slots) {

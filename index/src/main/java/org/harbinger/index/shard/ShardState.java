@@ -357,7 +357,7 @@ public final class ShardState {
                 table.setReading(slot, Double.NaN, 0, carried.getMovedAtMs(), 0);
             }
             if (carried.hasOutOfServiceAt()) {
-                table.setOutOfServiceTime(slot, SensorRows.interval(carried.getOutOfServiceAt()));
+                table.setOutOfServiceTime(slot, StoredIntervals.read(carried.getOutOfServiceAt()));
             }
         }
         locationEpochs.set(slot, carried.getStay());

@@ -9,8 +9,8 @@ import org.harbinger.core.table.SensorTable;
 import org.harbinger.core.table.TimeInterval;
 import org.harbinger.index.shard.Contents;
 import org.harbinger.index.shard.Misdating;
-import org.harbinger.index.shard.SensorRows;
 import org.harbinger.index.shard.ShardState;
+import org.harbinger.index.shard.StoredIntervals;
 import org.harbinger.index.shard.wire.Close;
 import org.harbinger.index.shard.wire.Ending;
 import org.harbinger.index.shard.wire.OpenCharge;
@@ -67,7 +67,7 @@ public final class ReleasedReadings {
             return row.getRegistration();
         }
         Registration.Builder dated = row.getRegistration().toBuilder();
-        dated.getCarriedBuilder().setOutOfServiceAt(SensorRows.stored(intervalOf(-row.getSentTickMs())));
+        dated.getCarriedBuilder().setOutOfServiceAt(StoredIntervals.of(intervalOf(-row.getSentTickMs())));
         return dated.build();
     }
 
