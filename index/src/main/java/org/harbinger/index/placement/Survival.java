@@ -20,7 +20,7 @@ public final class Survival {
         this.policy = policy;
     }
 
-    /** @param copies the servers whose replicas are up to date; only those among the {@code voters} count */
+    /** Judges a group by its {@code copies}, the servers whose replicas are up to date. Only those among the {@code voters} count. */
     public boolean isExposed(GroupEntry group, List<String> voters, Collection<String> copies) {
         List<String> counted = voters.stream().filter(copies::contains).toList();
         List<String> best = policy.mostApart(policy.votersOf(group));

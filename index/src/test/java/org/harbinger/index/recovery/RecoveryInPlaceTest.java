@@ -41,7 +41,7 @@ class RecoveryInPlaceTest {
         FINISHED
     }
 
-    /** @param drained whether the servers without a vote were drained, and not just dropped for a moment */
+    /** The servers without a vote were either {@code drained}, or just dropped for a moment. */
     record Size(int voters, int servers, boolean drained) {
         Size(int voters, int servers) {
             this(voters, servers, false);
