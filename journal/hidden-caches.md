@@ -16,7 +16,7 @@ nginx's `proxy_cache` ignores `Cache-Control: no-cache`, adds no `Age` and write
 
 The reply that first shows the proxy may itself be stored, so it is not used. A proxy that reports hits and misses needs no query, which is also the way out for a device that refuses one.
 
-CoAP needs no such care, since a device must ignore an elective option that it does not know, and a proxy must put it in its key. So every read of a declared device has a random Request-Tag.
+We thought that CoAP needs no such care, [wrongly](bugs/contiki-refuses-request-tag.md), since a device must ignore an elective option that it does not know, and a proxy must put it in its key. So every read of a declared device has a random Request-Tag.
 The lab's own stand-in device cannot parse an option with so high a number, and real firmware may be no better. The tag therefore ends in two bytes of 0xFF, at which such a parser stops.
 
 ## Result

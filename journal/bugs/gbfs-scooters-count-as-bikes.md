@@ -9,3 +9,6 @@
 **Test.** `CounterTest.onlyBicyclesAreBikes`.
 
 **Cost.** `vehicle_types` is now fetched for bikes too, and each station's list of types is kept while a copy is read.
+
+**An independent check of the fix** showed two ways round it. A feed that lists `vehicle_types`, but whose stations name no type, was never asked for that file. It is now.
+The other is the guess above, in a feed with only scooters. It is open, and `CounterTest.theOnlyTypeOfAFeedIsNotTakenForABikeWhileItsFileFails` is expected to fail. Leaving such a feed unchecked is simple. But [the script for a slow file](gbfs-slow-types.md) asks for the bikes of just such a feed, and nothing in it tells the two apart.

@@ -11,3 +11,5 @@
 **Test.** `HiddenCachesTest`, whose last case is expected to fail.
 
 **Cost.** One read for each such host and port after each start of the gateway.
+
+**An independent check of the fix** put nginx before an API that answers with `Age: 0` or `X-Cache: MISS`. nginx stored that header and replayed it, and we took it for nginx's own word. Behind a named proxy the query is now always added, and such a header counts only for a device that has refused the query (`HiddenCachesTest.aMissThatTheProxyHasStoredVouchesForNothing`). That last case can still verify an old value.

@@ -7,3 +7,6 @@
 **Fix.** `Uplinks` places each frame once, for both servers. A lower count within a minute, which no restart can have reached, is dated before the frame that overtook it. We first treated every such count as overtaken. But a device that restarts with a count that it had saved would then be ignored for many frames, so the other cases give a doubt.
 
 **Test.** `UplinksTest.anOvertakenFrameReplacesNothing`.
+
+**An independent check of the fix found two more ways.** If the newest frame was a report of the battery, the overtaken one was dated just before that, and so after the flood. We had made up a date to give it a line in the feed. It now gives no reading, as the manual had always said.
+And of two overtaken frames that came after a minute, the first left a doubt, but the second continued its count and ended that doubt. Frames up to the highest count now stay unsure for a minute. `UplinksTest` has both.

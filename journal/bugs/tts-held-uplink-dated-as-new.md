@@ -9,3 +9,5 @@
 **Test.** `UplinksTest.aHeldUplinkKeepsItsRadioGatewaysTime`.
 
 **Cost.** Behind a lone radio gateway with a slow clock, readings are as much too old.
+
+An independent check showed that cost: behind a clock that is two hours slow, a weir that 0.5.0 matched is now unchecked. A steady offset looks like a backlog that drains at the pace at which it was filled, so we kept the safe side.

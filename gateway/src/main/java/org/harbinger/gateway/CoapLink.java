@@ -12,6 +12,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -36,6 +37,9 @@ final class CoapLink implements DeviceLink, AutoCloseable {
     private static final int MAX_PAYLOAD_BYTES = 1_024;
     private static final int TOKEN_BYTES = 8;
 
+    /** To forget a device costs it one read. */
+    private static final int MOST_REFUSING_TAGS = 200_000;
+
     private record Key(SocketAddress device, Token token) {}
 
     /** A request that is out. */
@@ -46,6 +50,7 @@ final class CoapLink implements DeviceLink, AutoCloseable {
     private final Addresses addresses;
     private final SecureRandom random = new SecureRandom();
     private final Map<Key, Exchange> exchanges = new ConcurrentHashMap<>();
+    private final Set<SocketAddress> refuseTags = ConcurrentHashMap.newKeySet();
 
     CoapLink(InetSocketAddress own, String secret, Clock clock, Addresses addresses) throws IOException {
         this.addresses = addresses;
@@ -58,10 +63,10 @@ final class CoapLink implements DeviceLink, AutoCloseable {
     public Optional<Answer> ask(Device device, Duration patience) throws IOException {
         Request request = get(device.url());
         request.setConfirmable(false).setToken(Bytes.createBytes(random, TOKEN_BYTES));
-        if (device.format().measuresOnRequest()) {
+        InetSocketAddress address = request.getDestinationContext().getPeerAddress();
+        if (device.format().measuresOnRequest() && !refuseTags.contains(address)) {
             request.getOptions().addOtherOption(StandardOptionRegistry.REQUEST_TAG.create(newTag()));
         }
-        InetSocketAddress address = request.getDestinationContext().getPeerAddress();
         Key key = new Key(address, request.getToken());
         Exchange exchange = new Exchange(ids.take(address), new CompletableFuture<>());
         exchanges.put(key, exchange);
@@ -123,7 +128,27 @@ final class CoapLink implements DeviceLink, AutoCloseable {
                     response, from, CoapReplies.unknownCriticalOption(response).isEmpty());
             open.response.complete(Optional.of(response));
         } else {
+            noteRefusedTag(from, message);
             socket.answer(message, from, false);
+        }
+    }
+
+    /**
+     * Contiki-NG up to 5.1 cannot parse so high an option, and says so without the request's token. A proxy would have sent the token, so
+     * this peer is the device itself, and needs no tag.
+     */
+    private void noteRefusedTag(SocketAddress from, Message message) {
+        if (message instanceof Response response
+                && response.getType() == CoAP.Type.ACK
+                && response.isError()
+                && response.getToken().isEmpty()
+                && exchanges.entrySet().stream()
+                        .anyMatch(open ->
+                                open.getKey().device.equals(from) && open.getValue().messageId == response.getMID())) {
+            if (refuseTags.size() >= MOST_REFUSING_TAGS) {
+                refuseTags.clear();
+            }
+            refuseTags.add(from);
         }
     }
 

@@ -60,15 +60,18 @@ final class HiddenCaches {
         if (status != 200 || !mayHideCache(response.headers())) {
             return Optional.empty();
         }
+        // A proxy may replay what another said of its own cache, so that word counts only where no query can be used.
+        if (refusing.contains(device.url().toString()) && HeaderAge.speaksOfCache(response.headers())) {
+            return Optional.empty();
+        }
         boolean hadRefused = refusing.remove(device.url().toString());
         remember(proxies, originOf(device.url()));
         return Optional.of(hadRefused ? REFUSED : UNMARKED);
     }
 
     private static boolean mayHideCache(HttpHeaders headers) {
-        return !HeaderAge.speaksOfCache(headers)
-                && (headers.contains(HttpHeaderNames.VIA)
-                        || headers.getAll(HttpHeaderNames.SERVER).stream().anyMatch(PROXY.asPredicate()));
+        return headers.contains(HttpHeaderNames.VIA)
+                || headers.getAll(HttpHeaderNames.SERVER).stream().anyMatch(PROXY.asPredicate());
     }
 
     private static String originOf(URI url) {

@@ -24,6 +24,7 @@ import org.eclipse.californium.core.coap.Message;
 import org.eclipse.californium.core.coap.Option;
 import org.eclipse.californium.core.coap.Response;
 import org.eclipse.californium.core.coap.Token;
+import org.eclipse.californium.core.coap.option.StandardOptionRegistry;
 import org.eclipse.californium.core.network.serialization.UdpDataParser;
 import org.eclipse.californium.core.network.serialization.UdpDataSerializer;
 import org.harbinger.protocol.Radio.Reply;
@@ -34,6 +35,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A scripted CoAP device, and a gateway whose clock stands still. */
 class CoapLinkTest implements Clock {
@@ -152,6 +154,28 @@ class CoapLinkTest implements Clock {
                 .extracting(Message::getToken)
                 .doesNotHaveDuplicates()
                 .allMatch(token -> token.length() == 8);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aDeviceThatCannotParseTheTagIsAskedWithoutIt(boolean answersThatRequest) throws IOException {
+        CompletableFuture<Reply> first = read();
+        Message tagged = receive();
+        Response refusal = new Response(CoAP.ResponseCode.BAD_REQUEST);
+        refusal.setType(CoAP.Type.ACK)
+                .setMID(answersThatRequest ? tagged.getMID() : tagged.getMID() ^ 1)
+                .setToken(Token.EMPTY);
+        send(refusal);
+        send(response(CoAP.Type.NON, 1, tagged.getToken(), "7"));
+        assertThat(first.join()).isEqualTo(Reply.fresh(7));
+
+        CompletableFuture<Reply> second = read();
+        Message next = receive();
+        send(response(CoAP.Type.NON, 2, next.getToken(), "8"));
+
+        assertThat(second.join()).isEqualTo(Reply.fresh(8));
+        assertThat(next.getOptions().hasOption(StandardOptionRegistry.REQUEST_TAG))
+                .isEqualTo(!answersThatRequest);
     }
 
     /** A proxy's key is every option that is not marked as NoCacheKey (RFC 7252, 5.6). */

@@ -83,6 +83,15 @@ class HiddenCachesTest implements Clock {
         assertThat(targets).hasSize(8).endsWith("/stored");
     }
 
+    @ParameterizedTest
+    @CsvSource({"Age, 0", "X-Cache, MISS"})
+    void aMissThatTheProxyHasStoredVouchesForNothing(String header, String value) {
+        headers.putAll(Map.of("Server", "nginx", header, value));
+
+        assertThat(read("a")).isEqualTo(Reply.unusable(HiddenCaches.UNMARKED));
+        assertThat(read("a").value()).isZero();
+    }
+
     @Test
     void aDeviceThatAnswersItselfIsSentNoQuery() {
         headers.put("Server", "ESPHome");

@@ -336,6 +336,9 @@ public final class FeedFollower {
                     URI.create(url.replace(FeedFile.STATUS, VehicleTypes.FILE)
                             .replace(FeedFile.INFORMATION, VehicleTypes.FILE)));
         }
+        if (countsVehicles() && first.link(VehicleTypes.FILE).isPresent()) {
+            types.expect();
+        }
         return new Links(
                 link(first, FeedFile.STATUS),
                 link(first, FeedFile.INFORMATION),

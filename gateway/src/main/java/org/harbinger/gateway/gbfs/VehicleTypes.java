@@ -48,6 +48,7 @@ final class VehicleTypes {
     private boolean hasOneNamelessType;
 
     private @Nullable Future<FeedFile> fetching;
+    private boolean isListed;
     private boolean hasFetched;
     private long allowedNanos;
     private long dueNanos;
@@ -95,6 +96,11 @@ final class VehicleTypes {
         return new Unusable("has vehicles of a type that " + FILE + " does not describe in the standard's words");
     }
 
+    /** The feed lists the file, so it has types even if no station names one. */
+    void expect() {
+        isListed = true;
+    }
+
     /** Fetches the file if these stations need it, and it is old or lacks one of their types. A failure holds up no other count. */
     void refresh(Collection<Station> stations, Source source, long nowNanos) throws InterruptedException {
         List<String> used = stations.stream()
@@ -103,10 +109,10 @@ final class VehicleTypes {
                 .map(VehicleTypes::idOf)
                 .distinct()
                 .toList();
-        boolean isDue = !used.stream().allMatch(this::isWhollyDescribed) || nowNanos - dueNanos >= 0;
+        boolean isDue = !hasFetched || !used.stream().allMatch(this::isWhollyDescribed) || nowNanos - dueNanos >= 0;
         if (fetching != null) {
             takeFetched(fetching, Duration.ZERO, nowNanos);
-        } else if (!used.isEmpty() && isDue && (!hasFetched || nowNanos - allowedNanos >= 0)) {
+        } else if ((isListed || !used.isEmpty()) && isDue && (!hasFetched || nowNanos - allowedNanos >= 0)) {
             hasFetched = true;
             FutureTask<FeedFile> fetch = new FutureTask<>(source::fetch);
             Thread.startVirtualThread(fetch);

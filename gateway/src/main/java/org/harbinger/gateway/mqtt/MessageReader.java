@@ -174,6 +174,10 @@ public final class MessageReader {
         }
         Uplinks.Place place = uplinks.place(device, uplink);
         OptionalLong sentMillis = OptionalLong.of(place.dateMillis());
+        if (place.order() == Uplinks.Order.UNDATED) {
+            problems.accept("is skipped, since a frame with a higher count has overtaken it");
+            return List.of();
+        }
         if (!hasMeasurement && place.missedBefore() == 0) {
             return List.of();
         }

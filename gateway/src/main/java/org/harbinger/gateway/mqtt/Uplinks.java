@@ -52,18 +52,24 @@ final class Uplinks {
     enum Order {
         /** Nothing shows that the device has sent a later one. */
         MAY_BE_NEWEST,
+        /** Its time is before the newest one's, as its count is. */
         OVERTAKEN,
+        /** Its count is surely an old one, and its time is not. So nothing says where among the older ones it belongs. */
+        UNDATED,
         /** Its time says that it is the newest, and its count says that it is not. */
         UNSURE
     }
 
     /**
-     * @param dateMillis the earliest time at which it can have been sent, or a time before the uplink that overtook it
+     * @param dateMillis the earliest time at which it can have been sent
      * @param missedBefore how many of the device's uplinks just before it have not come
      */
     record Place(long dateMillis, Order order, long missedBefore) {}
 
-    private final SequencedMap<String, Uplink> newest = new LinkedHashMap<>();
+    /** After an uplink with an unsure place, those up to the highest count before it may be from the same backlog until that time. */
+    private record Device(Uplink newest, long highestFrame, long unsureUntilMillis) {}
+
+    private final SequencedMap<String, Device> devices = new LinkedHashMap<>();
     private final FrameLoss loss = new FrameLoss();
     private long late;
 
@@ -75,16 +81,28 @@ final class Uplinks {
                     late,
                     (uplink.arrivedMillis() - uplink.heardMillis) / 1000);
         }
-        Uplink last = newest.get(device);
+        Device known = devices.get(device);
+        Uplink last = known == null ? null : known.newest;
         Place place = placeAfter(last, uplink);
-        if (last == null || place.dateMillis > last.heardMillis) {
-            newest.putLast(device, new Uplink(place.dateMillis, uplink.arrivedMillis(), uplink.address, uplink.frame));
+        long highestFrame = uplink.frame;
+        long unsureUntilMillis = 0;
+        if (known != null && uplink.frame <= known.highestFrame && uplink.arrivedMillis() <= known.unsureUntilMillis) {
+            place = place.dateMillis > known.newest.heardMillis ? new Place(place.dateMillis, Order.UNSURE, 0) : place;
+            highestFrame = known.highestFrame;
+            unsureUntilMillis = known.unsureUntilMillis;
+        } else if (known != null && place.order == Order.UNSURE) {
+            highestFrame = known.newest.frame;
+            unsureUntilMillis = uplink.arrivedMillis() + LONGEST_OVERTAKING_MILLIS;
+        }
+        if (place.order != Order.UNDATED && (last == null || place.dateMillis > last.heardMillis)) {
+            Uplink dated = new Uplink(place.dateMillis, uplink.arrivedMillis(), uplink.address, uplink.frame);
+            devices.putLast(device, new Device(dated, highestFrame, unsureUntilMillis));
             if (last != null && uplink.continues(last) && uplink.frame > last.frame) {
                 loss.note(place.missedBefore);
             }
         }
-        if (newest.size() > MOST_DEVICES) {
-            newest.pollFirstEntry();
+        if (devices.size() > MOST_DEVICES) {
+            devices.pollFirstEntry();
         }
         return place;
     }
@@ -118,13 +136,6 @@ final class Uplinks {
         if (hasJoined ? isFirst || mayHaveBegunAgain : isFirst && (!isPrompt || last.frame > uplink.frame + 2)) {
             return new Place(uplink.heardMillis, Order.MAY_BE_NEWEST, isFirst ? 0 : uplink.frame - HIGHEST_FIRST_FRAME);
         }
-        return isPrompt && !mayHaveBegunAgain
-                ? new Place(justBefore(last.heardMillis), Order.OVERTAKEN, 0)
-                : new Place(uplink.heardMillis, Order.UNSURE, 0);
-    }
-
-    /** A time in whole seconds would stand for all of that second. */
-    private static long justBefore(long millis) {
-        return millis - (millis % 1000 == 1 ? 2 : 1);
+        return new Place(uplink.heardMillis, isPrompt && !mayHaveBegunAgain ? Order.UNDATED : Order.UNSURE, 0);
     }
 }

@@ -13,6 +13,7 @@ import java.util.concurrent.Semaphore;
 import org.harbinger.api.StationCounts;
 import org.harbinger.api.StationCounts.Count;
 import org.harbinger.gateway.Unusable;
+import org.harbinger.knownbugs.KnownBug;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -92,6 +93,24 @@ class CounterTest {
                 typed(6, "plain", 6, "scooter", 1))) {
             assertThatThrownBy(() -> count(Count.BIKES, unsure, 0)).isInstanceOf(Unusable.class);
         }
+    }
+
+    @Test
+    void aStationThatNamesNoTypeIsUnsureInAFeedThatListsOtherVehicles() {
+        types.expect();
+
+        assertThatThrownBy(() -> count(Count.BIKES, "'num_bikes_available': 6", 0))
+                .hasMessageContaining("leaves out");
+    }
+
+    @Test
+    @KnownBug(
+            value = "it is read like a feed with no types: journal/bugs/gbfs-scooters-count-as-bikes.md",
+            failsWith = "Expecting code to raise a throwable")
+    void theOnlyTypeOfAFeedIsNotTakenForABikeWhileItsFileFails() {
+        typeList = "broken";
+
+        assertThatThrownBy(() -> count(Count.BIKES, typed(6, "scooter", 6), 0)).isInstanceOf(Unusable.class);
     }
 
     @Test

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import org.harbinger.gateway.ReplyFormat;
 import org.harbinger.gateway.mqtt.MessageReader.Sample;
+import org.harbinger.knownbugs.KnownBug;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -72,8 +73,8 @@ class UplinksTest {
     /** The radio gateway has no clock, so each frame has the time at which the network server had it. */
     @ParameterizedTest
     @CsvSource({
-        "3, a 5000, earlier",
-        "3, b 5000, earlier",
+        "3, a 5000, nothing",
+        "3, b 5000, nothing",
         "600, a 5000, unknown",
         "30, a 9, unknown",
         "600, a 0, later",
@@ -84,21 +85,44 @@ class UplinksTest {
         long firstMillis =
                 read(0, 0, "a 5001", 1, LEVEL).getFirst().sentMillis().orElseThrow();
 
-        Sample second = read(afterSeconds, 0, frame, 1, "{'level': 0.3}").getFirst();
+        List<Sample> second = read(afterSeconds, 0, frame, 1, "{'level': 0.3}");
 
-        long dateMillis = second.sentMillis().orElseThrow();
-        boolean isEarlier = Math.max(dateMillis, reader.asOfMillis(second, dateMillis)) < firstMillis;
-        assertThat(second.isUnknown() ? "unknown" : isEarlier ? "earlier" : "later")
+        assertThat(second).allMatch(sample -> sample.sentMillis().orElseThrow() > firstMillis);
+        assertThat(second.isEmpty() ? "nothing" : second.getFirst().isUnknown() ? "unknown" : "later")
                 .isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, a 5000, true", "600, a 5000, false", "3, a 5002, false"})
+    void aFrameBehindOneWithNoSurePlaceIsUnsureIfItMayBeOfTheSameBacklog(
+            int afterSeconds, String frame, boolean doubts) {
+        assertThat(read(0, 0, "a 5001", 1, LEVEL)).hasSize(1);
+        assertThat(read(65, 0, "a 4999", 1, LEVEL)).map(Sample::isUnknown).containsExactly(true);
+        nowMillis += 50;
+
+        assertThat(read(afterSeconds, 0, frame, 1, LEVEL))
+                .map(Sample::isUnknown)
+                .containsExactly(doubts);
     }
 
     @Test
     void anOvertakenFrameMakesNoGapBeforeTheNext() {
         assertThat(read(0, 0, "a 5001", 1, LEVEL)).hasSize(1);
-        assertThat(read(3, 0, "a 5000", 1, LEVEL)).hasSize(1);
+        assertThat(read(3, 0, "a 5000", 1, LEVEL)).isEmpty();
 
         assertThat(read(600, 0, "a 5002", 1, BATTERY)).isEmpty();
         assertThat(reader.frameLoss()).isZero();
+    }
+
+    @Test
+    @KnownBug(
+            value = "counts are kept only in memory: journal/bugs/restarted-bridge-forgets-frame-counts.md",
+            failsWith = "the overtaken frame")
+    void anOvertakenFrameReplacesNothingAfterARestart() {
+        assertThat(read(0, 0, "a 5001", 1, LEVEL)).hasSize(1);
+        open();
+
+        assertThat(read(3, 0, "a 5000", 1, LEVEL)).as("the overtaken frame").allMatch(Sample::isUnknown);
     }
 
     @Test
@@ -109,7 +133,7 @@ class UplinksTest {
     @Test
     void absurdCountsGiveNoAbsurdLoss() {
         for (String count : List.of("" + Long.MIN_VALUE, "" + Long.MAX_VALUE, "1e300", "-1", "4294967295", "'x'")) {
-            assertThat(read(3, 0, "a " + count, 1, LEVEL)).hasSize(1);
+            assertThat(read(600, 0, "a " + count, 1, LEVEL)).hasSize(1);
             assertThat(reader.frameLoss()).isBetween(0.0, 1.0);
         }
     }
