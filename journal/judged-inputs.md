@@ -39,5 +39,13 @@ We asked a demo of 10,000 sensors the same questions under 0.5.0 and with these 
 
 So little changes where evidence is fresh. Where it has all run out, as it does in a place that nobody has asked about for hours, every figure is now null until sensors are read. A count does not wait by default, so its first answer there is null.
 
-The replay of `day-blocks` was not run again, because the machine was overloaded. So we do not know whether it still passes its gates. Its scorer counts a null as "no", and as unchecked.
+We replayed only a part of `day-blocks`: the bays alone, on recorded traces, with `--effort quick`, once each. The whole day was not run. The newer build has other changes too.
+
+| Run | Contacts a sensor-hour | Groups unchecked or null | Their calibration | Brier score | Gates |
+|---|--:|--:|--:|--:|---|
+| 3 hours, 0.5.0 | 0.92 | 0.32% | 0.009 | 0.0074 | All four pass |
+| 3 hours, these rules | 0.91 | 0.34% | 0.006 | 0.0079 | All four pass |
+| 8 hours, these rules | 2.01 | 0.86% | 0.007 | 0.0157 | All four pass |
+
+The gates are `abstaining`, `calibration`, `tails` and `verification`. The scorer counts a null as "no", which may be why the Brier score rose.
 The baselines still take every forecast for their groups, as they did.
