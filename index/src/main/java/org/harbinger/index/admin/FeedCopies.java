@@ -13,7 +13,10 @@ final class FeedCopies {
     /** The draining servers that have only files left. */
     private final List<String> owing;
 
-    FeedCopies(Diagnosis found) {
+    /** The servers that do not answer, if some file is on none of those that do. */
+    private final List<String> missed;
+
+    FeedCopies(Diagnosis found, List<String> servers) {
         List<Heartbeat> reports = List.copyOf(found.reports().values());
         lacking = reports.stream()
                 .filter(report -> report.getFeedFilesLacking() > 0)
@@ -26,14 +29,24 @@ final class FeedCopies {
                         && found.groupsOn(report.getServer()).isEmpty())
                 .map(Heartbeat::getServer)
                 .toList();
+        missed = reports.stream().anyMatch(report -> report.getFeedFilesUnfound() > 0)
+                ? servers.stream().filter(server -> !found.answers(server)).toList()
+                : List.of();
     }
 
     /** Whether stopping a server that has no replica could lose some of the feed. */
     boolean mayNeed(String server) {
-        return !lacking.isEmpty() || owing.contains(server);
+        return !lacking.isEmpty() || owing.contains(server) || missed.contains(server);
     }
 
     List<Problem> problems() {
+        if (!missed.isEmpty()) {
+            return List.of(new Problem(
+                    Health.DEGRADED,
+                    "No running server has some of the feed's files. These servers do not answer, and may have the last copies: "
+                            + StatusCheck.some(missed, missed.size()),
+                    "Start them again on their data folders. To give those readings up, run: harbinger servers remove NAME"));
+        }
         if (!lacking.isEmpty()) {
             return List.of(
                     new Problem(

@@ -59,7 +59,7 @@ final class StatusCheck {
         reports = found.reports();
         outsiders = found.outsiders();
         policy = new VoterPolicy(topology);
-        feedCopies = new FeedCopies(found);
+        feedCopies = new FeedCopies(found, topology.serverNames());
     }
 
     static ClusterStatus of(Diagnosis found) {

@@ -120,6 +120,15 @@ final class ChunkCopies {
                 .sum();
     }
 
+    /** How many chunks this server has room for, and has found on no running server. One that is down may have them. */
+    long unfound() {
+        return nowhere.isEmpty()
+                ? 0
+                : listed().stream()
+                        .filter(chunk -> nowhere.contains(chunk.getId()) && isWanted(chunk))
+                        .count();
+    }
+
     private boolean isForgone(Chunk chunk) {
         return chunk.getLast() <= room.shedThrough() || nowhere.contains(chunk.getId());
     }

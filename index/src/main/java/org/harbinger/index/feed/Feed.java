@@ -121,6 +121,11 @@ public final class Feed {
         return copies.lacking();
     }
 
+    /** How many more it wants, and has found on no running server. */
+    public long unfoundChunks() {
+        return copies.unfound();
+    }
+
     /** If this server is draining, how many of its files other servers may still need. */
     public long chunksOwedByDrain() {
         return copies.owedByDrain();

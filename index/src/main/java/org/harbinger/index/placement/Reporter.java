@@ -161,6 +161,7 @@ public final class Reporter {
                 .setNewestVersion(rpc.versions().spoken().newest())
                 .setDiskSlow(replicas.isDiskSlow())
                 .setFeedFilesLacking(feed.lackingChunks())
+                .setFeedFilesUnfound(feed.unfoundChunks())
                 .setFeedFilesOwed(feed.chunksOwedByDrain())
                 .setDiskFull(replicas.isDiskFull());
         Map<Long, Rates> newRates = new HashMap<>();

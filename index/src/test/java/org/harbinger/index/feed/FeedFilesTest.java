@@ -134,6 +134,39 @@ class FeedFilesTest {
     }
 
     @Test
+    void serversThatStopWithTheLastCopiesAreNotDrained() {
+        TestCluster cluster = TestCluster.withThreeCopies(5, 3);
+        FeedCity city = withLongIds(cluster);
+        IntStream.range(0, 20).forEach(_ -> pushRound(city));
+        cluster.runSeconds(20);
+        List<String> old = cluster.running();
+        List<String> young = List.of("s3", "s4", "s5");
+        young.forEach(cluster::start);
+        young.forEach(server -> cluster.machine(server).disk().setFullFor("feed"));
+        cluster.runSeconds(3);
+        old.forEach(server -> cluster.await(cluster.node("s5").admin().drain(server, true)));
+        awaitStatus(
+                cluster,
+                status -> status.servers().stream().allMatch(server -> young.contains(server.name()) || server.replicas() == 0));
+
+        old.forEach(server -> cluster.machine(server).crash());
+        young.forEach(server -> cluster.machine(server).disk().setFull(false));
+        for (int second = 0; second < 120; second += 5) {
+            cluster.runSeconds(5);
+            assertThat(statesOf(cluster, old)).containsOnly("down");
+            assertThat(cluster.status().health()).isEqualTo(Health.DEGRADED);
+        }
+
+        old.forEach(server -> cluster.start(server, young));
+        awaitStatus(cluster, _ -> statesOf(cluster, old).stream().allMatch("drained"::equals));
+        old.forEach(server -> cluster.machine(server).crash());
+        cluster.runSeconds(120);
+        assertThat(statesOf(cluster, old)).containsOnly("drained");
+        assertThat(cluster.status().health()).isEqualTo(Health.HEALTHY);
+        assertHasAcknowledged(city);
+    }
+
+    @Test
     void aFileThatNoServerHasKeepsNoClusterUnhealthy() {
         TestCluster cluster = new TestCluster(6, 1);
         FeedCity city = withLongIds(cluster);
