@@ -5,9 +5,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.harbinger.api.Refusal;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.RequestArrival;
@@ -30,7 +33,11 @@ final class PushQueues {
     /** About 15 kB, which a replica still looks through to keep its lease for the places that they do not touch. */
     static final int ENTRY_PUSHES = 400;
 
-    private record Waiting(List<Push> pushes, List<RequestArrival> requests, CompletableFuture<List<PushFate>> fates) {}
+    private record Waiting(
+            List<Push> pushes,
+            List<RequestArrival> requests,
+            Set<String> heldBack,
+            CompletableFuture<List<PushFate>> fates) {}
 
     private final ShardCalls shards;
     private final MetadataCache metadata;
@@ -44,9 +51,16 @@ final class PushQueues {
         this.clock = clock;
     }
 
-    /** Commits up to {@link #ENTRY_PUSHES}, and gives the fate of each. Tries once. {@code requests} has the request of each push. */
-    CompletableFuture<List<PushFate>> submit(long group, List<Push> pushes, List<RequestArrival> requests) {
-        Waiting waiting = new Waiting(pushes, requests, new CompletableFuture<>());
+    /**
+     * Commits up to {@link #ENTRY_PUSHES}, and gives the fate of each. Tries once.
+     *
+     * @param requests has the request of each push
+     * @param heldBack a thread-safe set that is shared by calls whose pushes must keep their order. It gathers the sensors that have a
+     *     push to be tried again. Their later pushes would overtake that, so they are left for the next try too.
+     */
+    CompletableFuture<List<PushFate>> submit(
+            long group, List<Push> pushes, List<RequestArrival> requests, Set<String> heldBack) {
+        Waiting waiting = new Waiting(pushes, requests, heldBack, new CompletableFuture<>());
         boolean idle;
         synchronized (this) {
             idle = !queues.containsKey(group);
@@ -67,10 +81,11 @@ final class PushQueues {
                 .whenComplete((applied, failure) -> {
                     if (failure != null) {
                         // Those behind it would each wait as long to find out the same.
-                        batch.addAll(take(group, Integer.MAX_VALUE));
+                        batch.addAll(abandon(group, batch));
                         batch.forEach(waiting -> waiting.fates.completeExceptionally(failure));
                         return;
                     }
+                    holdBackAfter(batch, applied.getPushesList());
                     sendNext(group);
                     int from = 0;
                     for (Waiting waiting : batch) {
@@ -81,12 +96,33 @@ final class PushQueues {
                 });
     }
 
-    /** A push that is no longer allowed becomes one for no sensor. Its request then tries again, and gets its refusal. */
+    private static void holdBackAfter(List<Waiting> batch, List<PushFate> fates) {
+        Iterator<PushFate> fate = fates.iterator();
+        for (Waiting waiting : batch) {
+            for (Push push : waiting.pushes) {
+                if (fate.next() == PushFate.PUSH_FATE_NOT_HERE) {
+                    waiting.heldBack.add(push.getId());
+                }
+            }
+        }
+    }
+
+    /** Gives what waits behind an entry that has failed. The group is then idle, and a caller may have more to submit. */
+    private synchronized List<Waiting> abandon(long group, List<Waiting> failed) {
+        List<Waiting> behind = take(group, Integer.MAX_VALUE);
+        Stream.concat(failed.stream(), behind.stream())
+                .forEach(waiting -> waiting.pushes.forEach(push -> waiting.heldBack.add(push.getId())));
+        return behind;
+    }
+
+    /** A push that is held back or no longer allowed becomes one for no sensor. Its request then tries again, or gets its refusal. */
     private Observe.Builder entryOf(List<Waiting> batch) {
         Topology topology = metadata.topology();
         Observe.Builder observe = Observe.newBuilder().setAtMs(clock.wallMillis());
-        List<Push> pushes =
-                batch.stream().flatMap(waiting -> waiting.pushes.stream()).toList();
+        List<Push> pushes = batch.stream()
+                .flatMap(waiting -> waiting.pushes.stream()
+                        .map(push -> waiting.heldBack.contains(push.getId()) ? Push.getDefaultInstance() : push))
+                .toList();
         List<RequestArrival> requests =
                 batch.stream().flatMap(waiting -> waiting.requests.stream()).toList();
         for (int from = 0, to = 0; from < pushes.size(); from = to) {

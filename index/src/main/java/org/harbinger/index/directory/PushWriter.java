@@ -1,15 +1,20 @@
 package org.harbinger.index.directory;
 
+import static java.util.Objects.requireNonNull;
+
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -241,9 +246,9 @@ final class PushWriter {
                         host.background());
     }
 
-    /** Gives nothing if it fails, and fails those pushes. */
+    /** Gives nothing if it fails, and fails those pushes. A sensor is looked up once, so that all its pushes go the same way. */
     private CompletableFuture<List<Addressed>> lookUp(List<Pending> pushes) {
-        List<String> ids = pushes.stream().map(one -> one.push.getId()).toList();
+        List<String> ids = pushes.stream().map(one -> one.push.getId()).distinct().toList();
         return Futures.attempt(() -> directory.rows(ids, RetryDeadline.ofSharedStep(host, TRY_NANOS)))
                 .handle((rows, failure) -> {
                     if (failure != null && lacksMajority(failure)) {
@@ -254,13 +259,15 @@ final class PushWriter {
                         pushes.forEach(one -> one.verdict.complete(Optional.empty()));
                         return List.of();
                     }
-                    return IntStream.range(0, rows.size())
-                            .mapToObj(i -> new Addressed(
-                                    pushes.get(i).push,
-                                    pushes.get(i).isBoolean,
-                                    pushes.get(i).request,
-                                    rows.get(i),
-                                    pushes.get(i).verdict))
+                    Map<String, Row> byId = HashMap.newHashMap(ids.size());
+                    IntStream.range(0, ids.size()).forEach(i -> byId.put(ids.get(i), rows.get(i)));
+                    return pushes.stream()
+                            .map(one -> new Addressed(
+                                    one.push,
+                                    one.isBoolean,
+                                    one.request,
+                                    requireNonNull(byId.get(one.push.getId())),
+                                    one.verdict))
                             .toList();
                 });
     }
@@ -283,7 +290,8 @@ final class PushWriter {
             if (group == 0) {
                 byChange(offered, topology).forEach(alike -> inBatches(alike, batch -> homeless(batch, topology)));
             } else {
-                inBatches(refuseUnfitBooleans(offered, topology), batch -> send(group, batch, topology));
+                Set<String> heldBack = ConcurrentHashMap.newKeySet();
+                inBatches(refuseUnfitBooleans(offered, topology), batch -> send(group, batch, heldBack, topology));
             }
         });
         return byShard.size();
@@ -404,11 +412,11 @@ final class PushWriter {
     }
 
     /** A failure that may pass leaves only this shard's pushes for the next try. */
-    private CompletableFuture<List<Optional<Verdict>>> send(long group, List<Addressed> batch, Topology topology) {
+    private CompletableFuture<List<Optional<Verdict>>> send(long group, List<Addressed> batch, Set<String> heldBack, Topology topology) {
         return queues.submit(
                         group,
                         batch.stream().map(one -> asSentBy(topology, one.push)).toList(),
-                        batch.stream().map(Addressed::request).toList())
+                        batch.stream().map(Addressed::request).toList(), heldBack)
                 .thenApply(fates -> IntStream.range(0, batch.size())
                         .mapToObj(i -> verdictOf(fates.get(i), batch.get(i), topology))
                         .toList())
