@@ -41,11 +41,12 @@ final class FeedCopies {
 
     List<Problem> problems() {
         if (!missed.isEmpty()) {
-            return List.of(new Problem(
-                    Health.DEGRADED,
-                    "No running server has some of the feed's files. These servers do not answer, and may have the last copies: "
-                            + StatusCheck.some(missed, missed.size()),
-                    "Start them again on their data folders. To give those readings up, run: harbinger servers remove NAME"));
+            return List.of(
+                    new Problem(
+                            Health.DEGRADED,
+                            "No running server has some of the feed's files. These servers do not answer, and may have the last copies: "
+                                    + StatusCheck.some(missed, missed.size()),
+                            "Start them again on their data folders. To give those readings up, run: harbinger servers remove NAME"));
         }
         if (!lacking.isEmpty()) {
             return List.of(

@@ -248,7 +248,8 @@ final class PushWriter {
 
     /** Gives nothing if it fails, and fails those pushes. A sensor is looked up once, so that all its pushes go the same way. */
     private CompletableFuture<List<Addressed>> lookUp(List<Pending> pushes) {
-        List<String> ids = pushes.stream().map(one -> one.push.getId()).distinct().toList();
+        List<String> ids =
+                pushes.stream().map(one -> one.push.getId()).distinct().toList();
         return Futures.attempt(() -> directory.rows(ids, RetryDeadline.ofSharedStep(host, TRY_NANOS)))
                 .handle((rows, failure) -> {
                     if (failure != null && lacksMajority(failure)) {
@@ -412,11 +413,13 @@ final class PushWriter {
     }
 
     /** A failure that may pass leaves only this shard's pushes for the next try. */
-    private CompletableFuture<List<Optional<Verdict>>> send(long group, List<Addressed> batch, Set<String> heldBack, Topology topology) {
+    private CompletableFuture<List<Optional<Verdict>>> send(
+            long group, List<Addressed> batch, Set<String> heldBack, Topology topology) {
         return queues.submit(
                         group,
                         batch.stream().map(one -> asSentBy(topology, one.push)).toList(),
-                        batch.stream().map(Addressed::request).toList(), heldBack)
+                        batch.stream().map(Addressed::request).toList(),
+                        heldBack)
                 .thenApply(fates -> IntStream.range(0, batch.size())
                         .mapToObj(i -> verdictOf(fates.get(i), batch.get(i), topology))
                         .toList())

@@ -56,6 +56,9 @@ final class FeedTap {
     private boolean isNumbered;
     private boolean bringsBack;
 
+    /** The date of the closure that this change's push only repeats, or 0. */
+    private long repeatedClosureMillis;
+
     private record Owed(long takenMillis, double value, boolean isLate) {}
 
     FeedTap(ShardState state) {
@@ -103,6 +106,7 @@ final class FeedTap {
         owed = null;
         isNumbered = false;
         bringsBack = false;
+        repeatedClosureMillis = 0;
         hasWaitingHadALine = state.pushNumbers.hasWaitingHadALine(slot);
         doubtfulValue = Double.NaN;
         doubtfulMillis = 0;
@@ -136,9 +140,19 @@ final class FeedTap {
     /** The change has taken a push that has had its line. Unless that is the newest anew, as a correction is, only a new status is news. */
     void pushedAgain() {
         if (said == null || order != Order.LATER) {
-            said = null;
-            doubtedBy(Double.NaN, 0);
+            disregardPush();
         }
+    }
+
+    /** What the change's push says is to have no line. A new status still has one. */
+    void disregardPush() {
+        said = null;
+        doubtedBy(Double.NaN, 0);
+    }
+
+    /** The change's push only repeats the sensor's newest word, a closure of that date. If it brings that back, the line is no news. */
+    void repeatsClosure(long dateMillis) {
+        repeatedClosureMillis = dateMillis;
     }
 
     /** A repeat is about to bring back a reading that had been dropped. */
@@ -203,6 +217,8 @@ final class FeedTap {
                     false);
         } else if (owed != null) {
             add(0, owed.takenMillis, owed.value, source, owed.isLate && status() == statedStatus, false);
+        } else if (status() != statedStatus && repeatedClosureMillis != 0) {
+            add(0, repeatedClosureMillis, Double.NaN, source, true, false);
         } else if (status() != statedStatus) {
             add(0, doubtfulMillis != 0 ? doubtfulMillis : heardMillis, doubtfulValue, source, false, false);
         }

@@ -87,7 +87,7 @@ final class PushMemory {
                 && newestBefore.says(stated.value());
     }
 
-    private boolean isRepeat() {
+    boolean isRepeat() {
         return recall == Recall.SAME || recall == Recall.SAME_BUT_FADING;
     }
 
@@ -111,7 +111,11 @@ final class PushMemory {
     /** Call it last, with what has become of the push. Gives its final fate. */
     PushFate settle(PushFate judged) {
         boolean wasDropped = judged == PushFate.PUSH_FATE_KNOWN && Objects.equals(newestBefore, state.newest.get(slot));
-        PushFate fate = wasDropped && isSecondValue() ? PushFate.PUSH_FATE_CONTRADICTS : judged;
+        PushFate fate = judged;
+        if (wasDropped && isSecondValue()) {
+            fate = PushFate.PUSH_FATE_CONTRADICTS;
+            state.feed.disregardPush();
+        }
         switch (fate) {
             case PUSH_FATE_NEWEST, PUSH_FATE_KNOWN -> {
                 keepLatest(fate);
@@ -195,11 +199,17 @@ final class PushMemory {
         if (recall != Recall.SAME) {
             state.recentPushes.add(slot, stated.lineMillis(), stated.value());
         }
+        NewestObservation known = state.newest.get(slot);
         if (isRepeat()) {
             state.feed.pushedAgain();
+            if (known != null
+                    && known.equals(newestBefore)
+                    && known.says(Double.NaN)
+                    && known.when().isDated()) {
+                state.feed.repeatsClosure(known.when().earliestMillis());
+            }
             return;
         }
-        NewestObservation known = state.newest.get(slot);
         boolean mayBeNewest = known != null
                 && push.getAsOfMs() == 0
                 && latest.stream().anyMatch(stated::hasTimeOf)

@@ -147,7 +147,8 @@ class FeedFilesTest {
         old.forEach(server -> cluster.await(cluster.node("s5").admin().drain(server, true)));
         awaitStatus(
                 cluster,
-                status -> status.servers().stream().allMatch(server -> young.contains(server.name()) || server.replicas() == 0));
+                status -> status.servers().stream()
+                        .allMatch(server -> young.contains(server.name()) || server.replicas() == 0));
 
         old.forEach(server -> cluster.machine(server).crash());
         young.forEach(server -> cluster.machine(server).disk().setFull(false));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.harbinger.api.Answer;
 import org.harbinger.api.FeedReading;
 import org.harbinger.api.Kind;
@@ -267,6 +268,62 @@ class FeedLinesOfASensorTest {
         push(value(3, second), PushedReading.unknown(dock.id(), second + 400), value(3, second));
 
         assertThat(lines()).containsExactly("1 3 push ok", "- - push in-doubt");
+    }
+
+    @Test
+    void soHasOneFromAClockThatIsAhead() {
+        long second = now() / 1_000 * 1_000 + 3_000;
+        PushedReading[] pushes = {value(20, second), value(3, second + 500)};
+        push(pushes);
+        cluster.runSeconds(4);
+        push(pushes);
+
+        assertThat(lines()).containsExactly("1 20 push ok", "- 3 push in-doubt");
+    }
+
+    @Test
+    void aRefusedValueHasNoLineIfItsSensorIsInDoubtAlready() {
+        long second = now() / 1_000 * 1_000 - 2_000;
+        push(value(3, second), PushedReading.unknown(dock.id(), second + 400));
+
+        assertThat(cluster.await(cluster.registry().push(List.of(value(20, second)), ""))
+                        .refused())
+                .hasSize(1);
+        assertThat(lines()).containsExactly("1 3 push ok", "- - push in-doubt");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRepeatThatBringsARemovedClosureBackIsLateAndKeepsItsDate(boolean isStated) {
+        long at = now() - 10;
+        PushedReading closure = PushedReading.outOfService(dock.id(), at).asOf(isStated ? at : 0);
+        push(closure);
+        cluster.await(cluster.registry().delete(dock.id()));
+        cluster.await(cluster.registry().put(dock));
+        push(closure);
+
+        assertThat(lines()).containsExactly("- - push out-of-service", "- - push out-of-service late");
+        assertThat(reader.readings).extracting(FeedReading::takenAtMillis).containsOnly(at);
+    }
+
+    /** The request fills several entries, and each round moves the sensor a little at another moment among them. */
+    @Test
+    void aLongRequestStaysInOrderThoughItsSensorMovesMeanwhile() {
+        for (int round = 0; round < 40; round++) {
+            cluster.runSeconds(5);
+            long first = now() - 4_000;
+            List<PushedReading> request = IntStream.range(0, 2_000)
+                    .mapToObj(n -> value(n % 20, first + 2 * n))
+                    .toList();
+            Sensor moved = Sensor.of(dock.id(), dock.kind(), dock.gateway(), dock.lat() + round % 2 * 1e-5, dock.lon());
+            var pushed = cluster.registry().push(request, "");
+            cluster.sim.runFor(Duration.ofNanos(round * 250_000L));
+            cluster.await(cluster.registry().put(moved));
+            assertThat(cluster.await(pushed).refused()).isEmpty();
+        }
+
+        assertThat(lines().size()).isEqualTo(40 * 2_000);
+        assertThat(reader.readings.stream().filter(FeedReading::late).count()).isZero();
     }
 
     @Test
