@@ -39,6 +39,11 @@ final class BrokerQueue {
         return acknowledged;
     }
 
+    /** Whether no window of any size can have held a message back, after so many acknowledgements. */
+    boolean hasNoneOpen(long acknowledgedBefore) {
+        return confirmable == acknowledgedBefore;
+    }
+
     /** Call it when the broker answers a ping, which followed so many acknowledgements. */
     State answered(long acknowledgedBefore) {
         long open = confirmable - acknowledgedBefore;

@@ -83,6 +83,9 @@ final class Connection extends SimpleChannelInboundHandler<Packet> {
         }
         if (subscribedMillis > 0) {
             receiver.answered(pings.earliestMillis(), state != BrokerQueue.State.MAY_HOLD_MORE);
+            if (queue.hasNoneOpen(pings.acknowledged())) {
+                receiver.drained(pings.earliestMillis());
+            }
         }
         long sinceMillis = Math.max(subscribedMillis, overflowMillis);
         if (state == BrokerQueue.State.EMPTY && 0 < subscribedMillis && sinceMillis <= pings.earliestMillis()) {

@@ -214,12 +214,12 @@ final class Intake {
     }
 
     private synchronized void durableAnswered(long sentMillis, boolean hasNothingLeft) {
-        if (hasNothingLeft && liveSinceMillis != DOWN && sentMillis >= liveSinceMillis) {
-            hasCaughtUp = true;
-            long releasedMillis =
-                    waiting.isEmpty() ? sentMillis : Math.min(sentMillis, waiting.getFirst().arrivedMillis);
-            twins.forgetBefore(releasedMillis - TWIN_MILLIS);
-        }
+        hasCaughtUp |= hasNothingLeft && liveSinceMillis != DOWN && sentMillis >= liveSinceMillis;
+    }
+
+    private synchronized void durableDrained(long millis) {
+        long releasedMillis = waiting.isEmpty() ? millis : Math.min(millis, waiting.getFirst().arrivedMillis);
+        twins.forgetBefore(releasedMillis - TWIN_MILLIS);
     }
 
     private synchronized void liveAnswered(long sentMillis) {
@@ -281,6 +281,11 @@ final class Intake {
         @Override
         public void answered(long sentMillis, boolean hasNothingLeft) {
             durableAnswered(sentMillis, hasNothingLeft);
+        }
+
+        @Override
+        public void drained(long millis) {
+            durableDrained(millis);
         }
 
         @Override

@@ -69,6 +69,9 @@ final class Subscription implements AutoCloseable {
         /** The broker has answered a ping that was sent at that time. It may have had nothing else left for this connection. */
         default void answered(long sentMillis, boolean hasNothingLeft) {}
 
+        /** The broker has surely sent all that it had for this connection at that time, whatever its window. */
+        default void drained(long millis) {}
+
         /** The broker has had every subscription all this time, and has sent all that it got in it. */
         default void heard(Coverage coverage) {}
 

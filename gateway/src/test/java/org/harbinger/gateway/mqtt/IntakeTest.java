@@ -105,6 +105,19 @@ class IntakeTest {
     }
 
     @Test
+    void aCopyThatTheBrokersWindowHeldBackStillFindsItsTwin() throws InterruptedException {
+        bridge.rest();
+        bridge.publish("bays/a", "1");
+        bridge.live.deliver(1);
+        bridge.clock.advance(30_000);
+
+        bridge.durable.answerAheadOfTheQueue();
+        bridge.rest();
+
+        assertThat(bridge.shown("a")).hasValue(1);
+    }
+
+    @Test
     void aBacklogLeavesAReadingAloneThatFollowedIt() throws InterruptedException {
         bridge.publish("bays/a", "0");
         bridge.publish("bays/a", "0");

@@ -76,8 +76,14 @@ final class ModelBridge {
             carry(() -> {
                 earliestMillis = sentMillis;
                 receiver.answered(sentMillis, true);
+                receiver.drained(sentMillis);
                 receiver.heard(new Coverage(sinceMillis, sentMillis));
             });
+        }
+
+        /** The broker's window is full, but has once been larger. So it seems to have nothing left, while it holds messages back. */
+        void answerAheadOfTheQueue() {
+            receiver.answered(clock.wallMillis(), true);
         }
 
         void deliver(int packets) {

@@ -291,7 +291,7 @@ class BriefChangesTest {
         cluster.await(cluster.registry()
                 .push(
                         IntStream.range(0, 9_000)
-                                .mapToObj(n -> PushedReading.of("busy", n % 20, (startMillis - 9_000 + 2 * n) | 1))
+                                .mapToObj(n -> PushedReading.of("busy", n % 20, (startMillis - 9_000 + 2L * n) | 1))
                                 .toList(),
                         ""));
         cluster.sim.network().heal();
@@ -315,7 +315,7 @@ class BriefChangesTest {
         cluster.await(cluster.registry()
                 .push(
                         IntStream.range(0, 9_000)
-                                .mapToObj(n -> PushedReading.of("busy", n % 20, (startMillis - 9_000 + 2 * n) | 1))
+                                .mapToObj(n -> PushedReading.of("busy", n % 20, (startMillis - 9_000 + 2L * n) | 1))
                                 .toList(),
                         ""));
         takenMillis = cluster.sim.nowMillis() - 100;
