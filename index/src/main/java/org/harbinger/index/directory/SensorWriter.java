@@ -187,8 +187,8 @@ final class SensorWriter {
             this.deadline = deadline;
             this.isUnordered = true;
             this.admission = () -> deadline.retry(metadata::refresh)
-                    .thenApply(topology ->
-                            new Admission(new WriteOrder(topology.epoch(), 0, 0, Long.MAX_VALUE, true), topology));
+                    .thenApply(topology -> new Admission(
+                            new WriteOrder(topology.epoch(), 0, 0, Long.MAX_VALUE, true), topology, _ -> {}));
         }
 
         Call(RetryDeadline deadline, int rows) {
@@ -205,7 +205,7 @@ final class SensorWriter {
             Precondition precondition = deadline.arrival().terms().precondition();
             Refusal refusal = null;
             if (order.isOvertakenBy(last)) {
-                refusal = order.overtaken(Registry.thing(found.row().getId()), last);
+                refusal = admission.overtaken(Registry.thing(found.row().getId()), last);
             } else if (!precondition.equals(Precondition.NONE) && plan.isTaken() && !order.repeats(last)) {
                 Registered sensor = found.sensor();
                 refusal = precondition.refusalAt(sensor == null ? null : Long.toString(sensor.version()));

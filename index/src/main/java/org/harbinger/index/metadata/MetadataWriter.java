@@ -107,7 +107,7 @@ public record MetadataWriter(MetadataCache metadata, Tickets tickets) {
         Precondition precondition = arrival.terms().precondition();
         Refusal refusal = null;
         if (order.isOvertakenBy(last)) {
-            refusal = order.overtaken(thing, last);
+            refusal = admission.overtaken(thing, last);
         } else if (thing.equals(precondition.thing()) && !order.repeats(last)) {
             refusal = precondition.refusalAt(EntityTags.of(thing, admission.topology()));
         }

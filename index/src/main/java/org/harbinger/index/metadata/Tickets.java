@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -40,7 +41,13 @@ public final class Tickets {
     private static final int RANGES_KEPT = 8;
 
     /** A write's order, and metadata that was current after its rows were read, in which its ticket is good. */
-    public record Admission(WriteOrder order, Topology topology) {
+    public record Admission(WriteOrder order, Topology topology, LongConsumer onOvertaken) {
+        /** The failure of this write, which has to give way to {@code last}. */
+        public Refusal overtaken(String thing, WriteStamp last) {
+            onOvertaken.accept(last.getTicket());
+            return order.overtaken(thing, last);
+        }
+
         /** What counts of a stored stamp. A ticket that this metadata never reserved is of a history that a recovery gave up. */
         public WriteStamp counted(WriteStamp stored) {
             return stored.getTicket() < topology.tickets().getTo() ? stored : WriteStamp.getDefaultInstance();
@@ -50,12 +57,18 @@ public final class Tickets {
     /** A range, and a time by which its issuer's numbers had reached what it says. */
     private record Sample(TicketRange range, long nanos) {}
 
+    /** A ticket whose write had been saved by that time. */
+    private record Winner(long clusterId, long epoch, long ticket, long nanos) {}
+
     private final Clock clock;
     private final Replicas replicas;
     private final MetadataCache metadata;
     private final TicketCalls calls;
     /** The latest ranges in this server's metadata, oldest first. A request may have arrived before the last was reserved. */
     private volatile List<Sample> cached;
+
+    /** The last that overtook a write here. A slow sample puts the issuer's number too low, and must not make the repeat lose to it again. */
+    private volatile Winner winner = new Winner(0, 0, 0, 0);
 
     public Tickets(Clock clock, Rpc rpc, Replicas replicas, MetadataCache metadata) {
         this.clock = clock;
@@ -112,14 +125,32 @@ public final class Tickets {
         RequestArrival arrival = deadline.arrival();
         String carried = arrival.terms().ticket();
         if (carried != null) {
-            return read.get().thenApply(topology -> new Admission(orderOf(carried, arrival, topology), topology));
+            return read.get().thenApply(topology -> admission(orderOf(carried, arrival, topology), topology));
         }
         return arrival.order(last -> orderOnArrival(deadline, last)).thenCombine(read.get(), (order, topology) -> {
             if (order.epoch() != topology.epoch()) {
                 throw RetryDeadline.notYet("a forced recovery has begun");
             }
-            return new Admission(order, topology);
+            return admission(order, topology);
         });
+    }
+
+    private Admission admission(WriteOrder order, Topology topology) {
+        return new Admission(
+                order,
+                topology,
+                ticket -> winner = new Winner(topology.clusterId(), topology.epoch(), ticket, clock.monotonicNanos()));
+    }
+
+    /** The winner's ticket if this server knew of its write before the request had been here for the simultaneous time, or else 0. */
+    private long savedBefore(RequestArrival arrival) {
+        Winner known = winner;
+        Topology topology = metadata.topology();
+        long sinceMillis = TimeUnit.NANOSECONDS.toMillis(clock.monotonicNanos() - known.nanos);
+        boolean isOfThisHistory = known.clusterId == topology.clusterId() && known.epoch == topology.epoch();
+        return isOfThisHistory && arrival.waitedMillis() - sinceMillis < WriteOrder.SIMULTANEOUS_MILLIS - 1
+                ? known.ticket
+                : 0;
     }
 
     private WriteOrder orderOf(String text, RequestArrival arrival, Topology topology) {
@@ -154,8 +185,7 @@ public final class Tickets {
         long former = old == null
                 ? cached.stream()
                         .mapToLong(sample -> mayFollow(arrival, sample))
-                        .max()
-                        .orElseThrow()
+                        .reduce(savedBefore(arrival), Math::max)
                 : old.mayFollow();
         return deadline.retry(() -> calls.issue(1)).thenApply(issued -> {
             long ticket = issued.getFirst();
