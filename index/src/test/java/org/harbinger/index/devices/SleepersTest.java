@@ -134,6 +134,7 @@ class SleepersTest implements Radio {
     private void assertStaysCurrentAfter(Runnable change) {
         wakeEveryTwoMinutes();
         listFor(10);
+        cluster.runSeconds(10); // Or the planner would study the last search after the change.
         change.run();
         cluster.runSeconds(3 * 3_600);
 
