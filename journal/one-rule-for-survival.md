@@ -53,3 +53,7 @@ Before, 10 of its 16 cases ended with a group that had no majority. Now none doe
 
 Seed 1 of `UnevenClusterTest` failed with the new order of moves. It expected no group to list a dead server once nothing moved, though a zone that is away keeps its places for ten minutes.
 The old code failed that check in 34 of 400 seeds, and the new in 35. Every one that we looked at had such a zone, or one that had only just returned. The test now lets the ten minutes pass in that state, and then makes the same check.
+
+## The burn
+
+Seeds 40,000,001 to 40,000,030, which lose whole zones among their other faults, all pass. Seven needed the operator outside planned disasters, each after overlapping faults, against eight when [we last counted](returning-servers.md#results).

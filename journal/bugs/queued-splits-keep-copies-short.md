@@ -13,3 +13,7 @@ A split that was refused a turn remembers its shard's size, and asks with that b
 **Tests.** `SurvivalTest.shouldGiveShardsTheirCopiesBackWhileTheirSplitsAreQueued` and `SplitTurnsTest`.
 
 **Cost.** A shard may be copied to a server just before it is split.
+
+**Not yet shown on real servers.** The script that found the bug needs 20 GB, and has not been run since the fix. A copy with 400,000 sensors, heaps of 800 MB and shards of 2,000 failed twice.
+Copies came back until the heaps were full, and 98 and 55 shards then stayed short. In the second run, `status` showed the other servers at 91% of their allowance, so that copy was too small to judge the fix.
+It did show two things that may still miss the 90 s. Copies came back at under two a second on idle servers, three at a time. And a shard that splits before it has its fifth copy leaves two shards without one, so the count first rose from 128 to 175.
