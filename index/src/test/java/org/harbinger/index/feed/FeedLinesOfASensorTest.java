@@ -12,6 +12,7 @@ import org.harbinger.api.PushedReading;
 import org.harbinger.api.Sensor;
 import org.harbinger.api.WireNames;
 import org.harbinger.index.TestCluster;
+import org.harbinger.knownbugs.KnownBug;
 import org.harbinger.protocol.Radio.Reply;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -304,6 +305,39 @@ class FeedLinesOfASensorTest {
 
         assertThat(lines()).containsExactly("- - push out-of-service", "- - push out-of-service late");
         assertThat(reader.readings).extracting(FeedReading::takenAtMillis).containsOnly(at);
+    }
+
+    @Test
+    @KnownBug(
+            value = "each forgotten push crowds out the next: journal/bugs/forgotten-repeats-get-late-lines.md",
+            failsWith = "second lines of the backlog")
+    void aRetriedBacklogHasSecondLinesOnlyForWhatExceedsTheMemory() {
+        long first = now() - 2_001 * 60_000L;
+        PushedReading[] backlog = IntStream.range(0, 2_001)
+                .mapToObj(n -> value(3, first + n * 60_000L))
+                .toArray(PushedReading[]::new);
+        push(backlog);
+        push(backlog);
+
+        List<FeedReading> given = reader.catchUp().readings;
+        assertThat(given.stream().filter(line -> !line.late()).count()).isEqualTo(backlog.length);
+        assertThat(given.size() - backlog.length)
+                .as("second lines of the backlog")
+                .isLessThanOrEqualTo(1);
+    }
+
+    @Test
+    @KnownBug(
+            value = "a removal keeps only the latest push: journal/bugs/forgotten-repeats-get-late-lines.md",
+            failsWith = "- 3 push ok late")
+    void anEarlierPushIsRememberedThroughARemoval() {
+        PushedReading[] pushes = {value(3, now() - 20), value(20, now() - 10)};
+        push(pushes);
+        cluster.await(cluster.registry().delete(dock.id()));
+        cluster.await(cluster.registry().put(dock));
+        push(pushes);
+
+        assertThat(lines()).containsExactly("1 3 push ok", "2 20 push ok", "3 20 push ok late");
     }
 
     /** The request fills several entries, and each round moves the sensor a little at another moment among them. */
