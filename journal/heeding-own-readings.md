@@ -38,3 +38,19 @@ The code asks for two deviations of the sensor's own life, and three of its gain
 **Cost.** Gauges that only push, once a period, are seldom sure to have gone on rising between two pushes. Each district stores up to 6 changes for each town, of 28 bytes. The forecast state is now format 8, from cluster version 11.
 
 **What remains.** The cap bounds labels, but `expected` can still follow a wrong hypothesis. A sensor that has not moved yet relies on the older confirmations, so a far town can still inflate the size of a move that its own town has confirmed.
+
+## A replay beside 0.5.0
+
+This is one run each of `storm-fifth` on its own seed, by `stress` with one server and only ten minutes of warm-up. It has all the forecasts' rules of version 11, and the new patrols. One run cannot tell these differences from chance: the bays, whose learning has not changed, differ as much. `storm-front` and `harborline-day` have not been replayed.
+
+| | 0.5.0 | Now |
+|---|--:|--:|
+| Contacts | 756,053 | 771,836 |
+| Contacts over the twin's in the costliest minute | 9,657 | 9,122 |
+| Rivers' true matches missed | 1.36% | 0.62% |
+| Calibration error as the storm leaves: docks, bays and rivers (limit 0.03) | 0.013, 0.014, 0.014 | 0.026, 0.026, 0.025 |
+| `quality` | Passes | **Fails:** air listings are 0.48% off, where 0.45% is allowed |
+| `abstaining` | Fails, at 6.1% unchecked | Fails, at 5.8% |
+| `slices`, `calibration`, `tails` and `verification` | Pass | Pass |
+| Limits of `slices` that storm sensors fail from 5 minutes | 1 | **2** |
+| The storm's other targets | Met | Met |

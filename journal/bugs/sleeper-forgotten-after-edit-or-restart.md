@@ -6,7 +6,7 @@
 
 **Cause.** The planner keeps what it knows by slot, and only in memory. An edit of the place or the attributes gives a sensor a new slot, and a restart or a compaction makes a new planner.
 
-**Fix.** After an edit, the sensor's stakes, its time as listed and its wake period follow it to its new slot (`Planner.onMove`). That holds for sensors that never sleep too. A planner that replaces another takes over its sleepers' times. Wherever a planner has not watched a sleeper's past, it takes the sleeper for listed if that has a reading.
+**Fix.** After an edit, the sensor's stakes, its time as listed and its wake period follow it to its new slot (`Planner.onMove`). That holds for sensors that never sleep too, unless the edit takes them to another place. At first their demand followed them there as well, and the reads that it bought made `ForgottenMoveTest` fail. A planner that replaces another takes over its sleepers' times. Wherever a planner has not watched a sleeper's past, it takes the sleeper for listed if that has a reading.
 
 Storing the times in snapshots would not have been enough, since searches are in no log, and a snapshot can be hours old.
 

@@ -345,8 +345,8 @@ final class Registrar {
         state.retire(oldSlot, change);
         int slot = state.install(row.toBuilder().setCarried(carried).build(), change, sentTickMillis);
         table.setFullAtMillis(slot, table.fullAtMillis(oldSlot));
-        state.contents.planner().onMove(oldSlot, slot, command.getAtMs());
         forgetIfElsewhere(slot, carried, command);
+        state.contents.planner().onMove(oldSlot, slot, command.getAtMs());
     }
 
     /** A move or a removal would drop a push that is waiting for its number, before the feed had it. */
