@@ -347,7 +347,7 @@ class FeedLinesOfASensorTest {
             cluster.runSeconds(5);
             long first = now() - 4_000;
             List<PushedReading> request = IntStream.range(0, 2_000)
-                    .mapToObj(n -> value(n % 20, first + 2 * n))
+                    .mapToObj(n -> value(n % 20, first + 2L * n))
                     .toList();
             Sensor moved = Sensor.of(dock.id(), dock.kind(), dock.gateway(), dock.lat() + round % 2 * 1e-5, dock.lon());
             var pushed = cluster.registry().push(request, "");
