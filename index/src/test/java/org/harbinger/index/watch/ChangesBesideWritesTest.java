@@ -104,7 +104,8 @@ class ChangesBesideWritesTest {
             }
             cluster.sim.runFor(Duration.ofMillis(random.nextInt(500)));
             boolean peaks = random.nextInt(4) > 0;
-            boolean falls = !peaks || sequel.ordinal() < CALM_SEQUELS && sequel != Sequel.MARK || random.nextBoolean();
+            boolean falls =
+                    !peaks || (sequel.ordinal() < CALM_SEQUELS && sequel != Sequel.MARK) || random.nextBoolean();
             push(dock, !falls ? new double[] {20} : peaks ? new double[] {20, 0} : new double[] {0});
             follow(dock, sequel);
             cluster.runSeconds(6);
