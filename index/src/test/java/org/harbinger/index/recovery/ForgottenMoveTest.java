@@ -250,11 +250,10 @@ class ForgottenMoveTest implements Radio {
         return fresh;
     }
 
-    /** A gauge that is in demand may be read before it is asked about again, and then be pausing. That read counts too. */
     private Registered read(Sensor sensor) {
-        int earlier = answers;
         asked.runSeconds(300);
         awaitQuiet();
+        int earlier = answers;
         asked.demand(sensor);
         asked.runSeconds(2);
         if (answers == earlier) {
