@@ -11,56 +11,85 @@ Many of these are partly fixed, and the end of each file says what is left. They
 
 **Data can be lost**
 
-- [A forced recovery from a replica that missed a merge loses the donor's sensors](recovery-misses-a-merge.md)
-- [A held write without a ticket undoes a later one](held-write-without-ticket.md)
-- [A founder's old disk starts a second cluster](founders-old-disk.md)
-- [Two clusters from before there were ids can take each other's folders](clusters-without-ids.md)
-- [A lone server on an old copy of its folder gives the feed's readers no gap](old-folder-gives-no-gap.md)
-- [A server is `drained` before its files of the feed have been copied](drain-outruns-the-feed.md)
+- [Release 0.4.0 can recover one server of a finalized cluster alone (open)](old-release-recovers-alone.md)
+- [A held write without a ticket undoes a later one (open)](held-write-without-ticket.md)
+- [A founder's old disk starts a second cluster (narrowed)](founders-old-disk.md)
+- [Two clusters from before there were ids can take each other's folders (open)](clusters-without-ids.md)
+- [A file that kept filling the disk made a server delete nearly all of its feed](runaway-file-erases-feed.md)
+- [A clock that was ahead erased the whole feed](wrong-clock-erases-feed.md)
 
 **An answer can be wrong**
 
-- [A watch can miss a change just before a move or a split, and not say so](watch-misses-last-words.md)
+- [A cache that gave no sign verified an old value](hidden-cache-verifies.md)
+- [With `--date-by-arrival`, a retained message that another broker sends again is dated as new](replayed-retained-message.md)
+- [A restarted bridge forgets its devices' frame counts](restarted-bridge-forgets-frame-counts.md)
+- [Scooters counted as bikes](gbfs-scooters-count-as-bikes.md)
 - [A restored cluster never looked for a storm](restored-sensors-never-patrolled.md)
-- [A push with `taken_until` could end a doubt too soon](span-ends-doubt-too-soon.md)
-- [A push that is tried again can lack a refusal](retried-push-lacks-a-refusal.md)
+- [With `reject_below=0`, a stuck gauge makes its tile look safe](stuck-gauge-makes-tile-sure.md)
 - [An error that all servers shared put pushes out of order, and made ages too young](errors-that-no-server-sees.md)
 - [Ages were too young after a clock was wrong](ages-after-wrong-clocks.md)
-- [Two clusters that restore one backup in turn rest `seq` and `version` on the clock](numbers-rest-on-clock.md)
+- [Two clusters that restore one backup in turn rest `seq` and `version` on the clock (open)](numbers-rest-on-clock.md)
 - [Probabilities are off in a storm's first minute](storm-first-minute.md)
 - [A storm over bays ended wrongly](storm-over-bays-ends-wrongly.md)
 - [Stated chances were off for cold stores and falling rivers](biased-chances.md)
 - [While rivers rise, unsure chances are too low](rising-rivers-lag.md)
 - [A restart or a split forgot the calibration](restart-forgets-calibration.md)
+- [Healthy servers give one sensor different probabilities](servers-disagree-by-old-curves.md)
+- [Some places were never patrolled](places-without-patrols.md)
+- [A storm in a village beside a calm town is missed](storm-in-village-is-missed.md)
+- [A gauge whose first reading is a flood is forecast to rise again](new-gauge-rises-twice.md)
+- [A few sensors that push often make new ones too sure](frequent-pushers-make-new-sensors-sure.md)
 - [A small town can miss its aim](small-town-misses-aim.md)
+
+**A secret that has ended can still work**
+
+- [A server that is cut off takes a revoked key](cut-off-server-takes-revoked-key.md)
+- [Under Helm, a server key that has leaked cannot be replaced](helm-cannot-replace-server-key.md)
 
 **A sensor can be contacted too often**
 
+- [A backup lacked the read caps of removed sensors](backup-lacks-removed-caps.md)
+- [A second `create` with the same credentials allowed 33 contacts (narrowed)](create-twice.md)
 - [A new leader read a sensor again within five seconds](new-leader-reads-again.md)
 
 **The cluster waits for the operator**
 
-- [A power cut beside a dead or wiped server needs the operator](power-cut-needs-operator.md)
-- [Three failures among five voters within seconds need the operator](three-failures-of-five.md)
+- [A power cut beside a dead or wiped server needs the operator (open for a dead one)](power-cut-needs-operator.md)
+- [A power cut beside a drained server and a dead one needs the operator (open)](power-cut-beside-drained-server.md)
+- [Three failures among five voters within seconds need the operator (open)](three-failures-of-five.md)
 - [One server dead, and another restarted](dead-then-restart.md)
+- [An empty server waits if none of its seeds has data (open)](empty-server-waits-for-seeds.md)
 - [Two sound servers of three stopped after a long pause](long-pause-beside-dead-server.md)
-- [Whoever has met only a rival history goes with it](after-a-rival.md)
+- [Whoever has met only a rival history goes with it (open)](after-a-rival.md)
 
 **Requests fail, or are slow**
 
 - [A flood of connections got others' new connections closed unread](flood-evicts-newcomers.md)
+- [Silent connections kept servers apart](strangers-fill-the-cluster-port.md)
+- [Pages and metrics crowded out apps with keys](pages-crowd-out-keys.md)
+- [A long backlog that is sent again, or one sent after a removal, gets second lines](forgotten-repeats-get-late-lines.md)
+- [A lone server with a full disk does not give the feed's last lines](full-disk-stops-feed.md)
+- [After a restart on starved cores, keys were refused and writes waited 40 s](cold-start-on-starved-cores.md)
 - [Removed ids filled the heap](removed-sensors-heap.md)
 - [A healthy cluster gave incomplete answers while many sensors moved](count-incomplete-beside-moves.md)
-- [A watch says that it skipped a change, though it skipped none](watch-says-skipped-needlessly.md)
 - [With no fault, a client that reads a listing steadily has its connection reset, a fifth of a second into the reply](steady-reader-is-reset.md)
 - [A client that read a large `top` steadily at 300 kB/s was reset every time](steady-reader-of-top-is-reset.md)
+
+**Recovery is slower than it should be**
+
+- [Queued splits kept shards short of a copy](queued-splits-keep-copies-short.md)
 
 **Sensors are read late, or stay unchecked**
 
 - [Ledgers earned nothing while their shard had no leader](ledgers-stand-still.md)
-- [Adding a gateway again spends every sensor's budget](readded-gateway-spends-all-budgets.md)
+- [Adding a gateway again spends every sensor's budget (open)](readded-gateway-spends-all-budgets.md)
 - [A corrected glitch stayed in its district's forecast](corrected-glitch-stays-in-district.md)
-- [A device could be sent one message id twice](coap-id-comes-round.md)
+- [An edit or a restart forgot that a sleeper was in demand](sleeper-forgotten-after-edit-or-restart.md)
+- [A restart forgets a sleeper whose reading was pushed](pushed-sleeper-forgotten-after-restart.md)
+
+**The lab**
+
+- [The burn can judge an age before it has seen a lone server's wrong clock](clock-check-looks-too-late.md)
 
 ## Fixed
 
@@ -80,6 +109,8 @@ Many of these are partly fixed, and the end of each file says what is left. They
 - [One full disk left a shard without a leader after a power cut](full-disk-blocks-restart.md)
 - [A new group that never got a leader stopped a split for good](half-founded-group.md)
 - [A handover beside a silent member stalled reads](handover-beside-silent-member.md)
+- [The cluster was healthy and ready while one zone could stop it](healthy-and-ready-overstate.md)
+- [The cluster was healthy between the moves of a drain](healthy-between-moves-of-a-drain.md)
 - [`status` said `healthy` just after a dead server returned](healthy-while-copies-are-missing.md)
 - [Two bad disks and a silent newcomer lose a write](hidden-witnesses-lose-write.md)
 - [A server whose disk hung answered no write, and stayed ready](hung-disk-swallows-writes.md)
@@ -99,8 +130,10 @@ Many of these are partly fixed, and the end of each file says what is left. They
 - [Copying an old group held up its loop](old-group-copy-stall.md)
 - [A voter that is slower than its group's writes delays a change of members](outrun-voter.md)
 - [A promotion behind a backlog stranded a group](promotion-backlog-strands-group.md)
+- [Edits that waited for a split held up that split](refused-edits-hold-up-a-split.md)
 - [A removed server passed `/readyz`](removed-server-ready.md)
 - [Two absent servers that held nothing kept the map down](restart-waits-for-empty-servers.md)
+- [A silent name server for the gateways stopped the cluster for minutes](silent-name-server.md)
 - [When a server died while another's disk was slow, groups went without a leader for half a minute or more](slow-disk-beside-dead-server.md)
 - [A slow disk kept another server's drain from ending](slow-disk-blocks-drain.md)
 - [A slow disk kept a busy shard from replacing a dead copy](slow-disk-blocks-repairs.md)
@@ -108,7 +141,9 @@ Many of these are partly fixed, and the end of each file says what is left. They
 - [A small server that joined was filled far past its limit](small-server-overfilled.md)
 - [A split put saved sensors on one server](split-onto-one-server.md)
 - [A split that could never finish](split-too-large.md)
+- [A wave of small splits overshot the limit on a server's replicas](splits-outrun-crowding.md)
 - [A stale seed lost a server, and a replacement could not join](stale-seed.md)
+- [`status` blamed the disk of a server that was short of CPU](status-blames-disk-for-cpu.md)
 - [`status` counted a merge's sensors twice](status-counts-a-merge-twice.md)
 - [A move to a full disk was never planned again](stuck-move.md)
 - [One stuck shard kept the sensors of sound shards frozen](stuck-shard-freezes-others.md)
@@ -144,6 +179,7 @@ Many of these are partly fixed, and the end of each file says what is left. They
 - [The old cluster answered, and lost writes](old-cluster-loses-writes.md)
 - [A survivor's old copy ignored seeds that were added again](old-copy-ignores-readded-seeds.md)
 - [An old copy that was unpacked over its folder halted the server](old-copy-over-folder-halts.md)
+- [A lone server on an old copy of its folder gave the feed's readers no gap](old-folder-gives-no-gap.md)
 - [A founder's old copy trusted an empty seed](old-founder-trusts-empty-seed.md)
 - [A founder's old copy without the cached metadata won](old-founder-without-map-cache.md)
 - [An old "out of service" won after a recovery](old-out-of-service-wins-after-recovery.md)
@@ -159,6 +195,8 @@ Many of these are partly fixed, and the end of each file says what is left. They
 - [A recovery dropped the push that ended an outage](recovery-drops-push-after-out-of-service.md)
 - [A survivor that had missed part of a split corrupted the map](recovery-during-splits.md)
 - [A recovery left everything on one disk, beside an idle server](recovery-keeps-one-copy.md)
+- [A forced recovery from a replica that missed a merge lost the donor's sensors](recovery-misses-a-merge.md)
+- [After a recovery, `resume` gave a kind's old lines again](recovery-rewinds-feed-reader.md)
 - [A recovery waited for a split that would never begin](recovery-waits-for-planned-split.md)
 - [A recovery named removed sensors as missing](removed-sensor-stays-missing.md)
 - [While sensors were missing, the retry of a saved removal got a 409](repeated-removal-refused-during-loss.md)
@@ -186,9 +224,11 @@ Many of these are partly fixed, and the end of each file says what is left. They
 ### Backups and restores
 
 - [A restore that is killed and abandoned can leave an empty built-in kind deleted](abandoned-restore-loses-empty-kind.md)
+- [A backup or a rescue ended at the first refusal for overload](backup-ends-at-overload.md)
 - [Faults in how backups and exports were written](backup-file-faults.md)
 - [A backup does not hold where a sensor was before](backup-forgets-former-places.md)
 - [A backup lost a push that was waiting](backup-loses-waiting-push.md)
+- [`keys restore --all` turned on a key that was off](backup-turns-key-on.md)
 - [A restore makes a closed dock match, in a cluster that is not finalized yet](closed-dock-matches-after-restore-before-finalize.md)
 - [An earlier push won after a restore](earlier-push-wins-after-restore.md)
 - [A gateway that had only pushed ran beside the old cluster once it got an address](first-address-not-paused.md)
@@ -200,6 +240,7 @@ Many of these are partly fixed, and the end of each file says what is left. They
 - [An import before the restore erased the budgets, devices and marks of missing sensors](import-erases-missing-sensors.md)
 - [An interrupted restore left a gateway paused](interrupted-restore-leaves-gateway-paused.md)
 - [Backups and restores judged a kind's learning by its first shard alone](kind-model-from-first-shard.md)
+- [An import beside a restore kept the backup's fields out](later-import-keeps-out-restore.md)
 - [A listing that began during a restore ended complete](listing-across-restore.md)
 - [A lost reply let a spare cluster read another's sensors](lost-reply-resumes-gateway.md)
 - [A sensor that moved as a restore spent the budgets kept its own](mover-escapes-restore.md)
@@ -216,29 +257,37 @@ Many of these are partly fixed, and the end of each file says what is left. They
 - [A restore dropped sensors whose kind was replaced meanwhile](refused-row-counts-as-placed.md)
 - [Another backup's restore ended one that a sensor had stopped](refused-row-ends-restore.md)
 - [If the disks filled while sensors were being registered, no backup could be taken](refused-write-blocks-backup-of-full-disks.md)
+- [One wrong bit in a cache made a rescue save nothing](rescue-needs-cache.md)
 - [A restore onto imported sensors trusted their models too far](restore-after-import-trusts-model.md)
 - [A restore failed beside one cut link](restore-beside-cut-link.md)
+- [A restore gave a sensor its low limit back, without the debt](restore-breaks-low-limits.md)
 - [A restore changed the unit of a kind that was in use](restore-changes-live-unit.md)
 - [A restore dropped the push that ended an outage](restore-drops-push-after-out-of-service.md)
 - [A restore dropped the readings of a built-in kind whose range had been widened](restore-drops-readings-of-widened-kind.md)
 - [A restore renumbered a sealed range](restore-during-split.md)
 - [A restore forgot the shares that a device had spent](restore-forgets-held-shares.md)
+- [A restore forgot the span of an imported sensor's last push](restore-forgets-span.md)
 - [A cluster restored in a storm rejected true matches](restore-forgets-the-storm.md)
 - [Restoring a cluster's own backup erased readings, for a move that it knew of](restore-invents-a-move.md)
 - [A restore put readings of one unit into a kind with another](restore-keeps-other-unit.md)
+- [During a restore, a count stated a chance of 0, and a tile lacked sensors afterwards](restore-marked-too-late.md)
 - [The restore after a recovery replaced what surviving sensors had learnt](restore-replaces-learnt-models.md)
 - [A restore into a new cluster set every version back to 1](restore-resets-versions.md)
+- [A second restore resumed a gateway that the operator had paused](restore-resumes-paused-gateway.md)
 - [`restore` did not say that it left out a kind's model](restore-silent-on-kind-model.md)
 - [A kind with another family stopped a restore](restore-stops-at-changed-kind.md)
 - [A restore uploaded a kind's model that was learnt in another unit](restore-takes-kind-model-in-other-unit.md)
 - [A restore took five reads an hour from every HTTP device](restore-takes-reads-of-http-device.md)
+- [Restoring a removed sensor undid its last push](restore-undoes-last-word.md)
 - [A restore failed beside a dead server, and left every answer incomplete](restore-waits-for-dead-server.md)
 - [A restore gave no model to some sensors that had learnt nothing](restore-withholds-models.md)
 - [Numbers fell when a backup was restored twice](restored-numbers.md)
 - [A restored id took a push from its later life](restored-sensor-takes-other-kinds-push.md)
+- [Resuming a gateway stopped the feed's readers at a gap](resumed-gateway-gives-feed-gap.md)
 - [A backup that was tried on a spare server disturbed the real cluster](second-cluster.md)
 - [`seq` fell after a second restore, with true clocks](seq-falls-after-second-restore.md)
 - [A spare with sensors of its own read the live cluster's](spare-reads-after-second-restore.md)
+- [A spare took over with the sensors of an earlier backup](spare-takes-over-with-stale-sensors.md)
 - [A gateway that was paused before a restore let a spare read too soon](standby-gateway-paused-beforehand.md)
 - [A spare that took over read before its budgets counted as spent](standby-reads-too-soon.md)
 - [A spare read too soon when its sensors were given to another gateway](standby-sensors-given-to-new-gateway.md)
@@ -246,8 +295,10 @@ Many of these are partly fixed, and the end of each file says what is left. They
 - [A restore gave up at an overload, and did not say what it left](stopped-restore-says-too-little.md)
 - [`restore --old-cluster-stopped` failed at every run in a large cluster](takeover-never-ends-in-large-cluster.md)
 - [Versions fell when a spare that had tested a backup took over](tested-spare-lowers-versions.md)
+- [A sensor that changed its gateway beside a replaced cluster had two budgets](two-budgets-after-change-of-gateway.md)
 - [A second run that could not read its file ended an interrupted restore](unreadable-file-ends-restore.md)
 - [A restored sensor's "out of service" was undone by an older sample](word-loses-date-in-transit.md)
+- [A write to a missing sensor dropped its newer fields](write-to-missing-sensor-drops-fields.md)
 
 ### Writes
 
@@ -267,6 +318,7 @@ Many of these are partly fixed, and the end of each file says what is left. They
 - [One client's pipelined writes refused each other](pipelined-writes-refuse-each-other.md)
 - [A refused model left its ticket](refused-upload-overtakes-write.md)
 - [A refused write changed its sensor's ETag](refused-write-changes-etag.md)
+- [A repeated write lost to the same write again](repeat-loses-to-the-same-write.md)
 - [A bulk load counted a line as unchanged though it was not saved](repeated-line-called-unchanged.md)
 - [A run of simultaneous writes undid a much later one](simultaneous-writes-chain.md)
 - [After a stall, a write that changed nothing was undone](unstamped-no-change-write.md)
@@ -284,13 +336,20 @@ Many of these are partly fixed, and the end of each file says what is left. They
 
 ### Pushes, and the order of readings
 
+- [A server was `drained`, and a cluster `healthy`, before the feed's files had been copied](drain-outruns-the-feed.md)
 - [A push replaced a reading that was measured after it](earlier-push-replaces-read.md)
+- [A fault that may have been the last word was passed over](fault-in-whole-seconds-dropped.md)
+- [A server that was cut off denied a new kind, or gave its lines late](feed-trusts-stale-kinds.md)
+- [A flawed line lost its span](flawed-push-loses-its-span.md)
 - [A later history did not reopen a station](history-cannot-reopen-station.md)
 - [A history from before a move was evidence at the new place](history-follows-move.md)
+- [Two ids with one hash code shared their unapplied values](ids-with-one-hash-code.md)
 - [A new fault code lost the push that ended an outage](kind-change-loses-next-push.md)
 - [A push that was held up replaced a newer one](late-push-replaces-newer.md)
+- [A long request of pushes overtook itself when its sensor moved](long-request-overtakes-itself.md)
 - [A lowered capacity made replicas differ](lowered-capacity.md)
 - [An "out of service" with no date, or whose date an edit had wiped, was undone by an older sample](marking-undates-out-of-service.md)
+- [A merge of small shards dropped a fifth of a feed that was within its limits](merge-drops-kept-feed.md)
 - [A neighbours' fault code let an old push win](old-push-wins-after-fault-code.md)
 - [A stored answer overruled a newer one on whether a device is in service](older-answer-undoes-out-of-service.md)
 - [An "out of service" on its way undid a later push](older-out-of-service-undoes-push.md)
@@ -302,23 +361,37 @@ Many of these are partly fixed, and the end of each file says what is left. They
 - [A stored "out of service" followed a move](out-of-service-follows-move.md)
 - ["Out of service" never aged](out-of-service-never-expires.md)
 - [A sensor that fell silent while out of service stayed rejected](out-of-service-then-silent.md)
+- [An acknowledged push that came behind a later one had no line](overtaken-push-has-no-line.md)
 - [A push failed on a thin link](push-fails-on-thin-link.md)
 - [A push to a group without a majority was held for 30 s](push-held-by-stuck-group.md)
 - [A push for a sensor that is moving to a stuck shard waits 30 s](push-held-by-stuck-move.md)
 - [A push undid a later "out of service"](push-undoes-later-out-of-service.md)
+- [A pushed NaN left the old value sure](pushed-nan-leaves-value-sure.md)
 - [A device that was back in service within seconds stayed rejected until its next sample](quick-return-stays-out.md)
 - [A removed history made its correction count for nothing](removed-history-blocks-correction.md)
 - [Repeating a push in whole seconds left its sensor unchecked](repeat-in-same-second-blinds-sensor.md)
 - [A repeated push undid its correction](repeat-undoes-correction.md)
+- [A repeated push had a second line that passed for a new reading](repeated-push-gets-second-line.md)
+- [Two kinds of repeat, and a refused value, had lines that passed for news](repeats-and-refusals-pass-for-news.md)
+- [A push that was tried again could lack a refusal](retried-push-lacks-a-refusal.md)
 - [A stored sample disputed the push of which it was a rounded copy](rounded-copy-blinds-sensor.md)
 - [Evidence followed a sensor for 18 m](sample-survives-steps-out-and-back.md)
 - [A second value for one time was called a repeat](second-value-not-refused.md)
+- [A backlog of pushes on an ordinary disk lost over 100,000 lines of the feed](slow-disk-loses-feed-files.md)
+- [A small disk hid kept readings from a new reader, and later stopped every new reader](small-disk-misleads-new-readers.md)
+- [With `limit=2`, a waiting reader got a flood 21 s late](small-limit-delays-news.md)
 - [Two small values that differed passed for one sample](small-values-pass-for-copies.md)
 - [An impossible reading took a waiting push with it](smaller-dock-loses-waiting-push.md)
+- [A source counted as unheard up to 5 s early](source-unheard-too-soon.md)
+- [A push with `taken_until` could end a doubt too soon](span-ends-doubt-too-soon.md)
+- [A server that stopped with the last copies of the feed was called `drained`](stopped-holder-called-drained.md)
 - [An old "out of service" was dated as new](stored-out-of-service.md)
 - [A sensor with a stored sample counted as silent](stored-sample-called-silent.md)
 - [A stored sample followed its sensor to a new place](stored-sample-follows-move.md)
+- [One stored sample gave a line at each read](stored-sample-repeats-in-feed.md)
+- [Two slow listings were both refused](two-slow-listings-both-refused.md)
 - [A dock was verified after it had pushed that it is empty](verified-against-later-push.md)
+- [A waiting push could be dropped with no line](waiting-push-ruled-out.md)
 - [A push in whole seconds was dropped behind a finer one from that second](whole-second-push-dropped.md)
 
 ### Clocks
@@ -365,6 +438,7 @@ Many of these are partly fixed, and the end of each file says what is left. They
 
 ### Searches and watches
 
+- [`at_least` dropped the smallest chances, by an amount that had no bound](at-least-drops-small-chances.md)
 - [While a server is down, a change to a gateway or a kind makes waiting searches incomplete](change-spoils-waiting-search.md)
 - [A cursor was accepted with another filter](cursor-other-where.md)
 - [A tile was empty, with a 200, just as a shard got its majority back](empty-tile-as-majority-returns.md)
@@ -374,8 +448,10 @@ Many of these are partly fixed, and the end of each file says what is left. They
 - [The first lost packets after a calm make answers incomplete](first-lost-packet.md)
 - [A row showed one reading beside the forecast from the next](forecast-newer-than-row.md)
 - [Another cluster's cursor was taken, or refused for ever](foreign-cursor.md)
+- [Three answers that contradicted themselves](forms-that-contradict-themselves.md)
 - [A `next` link that is seconds old gets a 410, once its listing's first page is five minutes old](fresh-cursor-expires.md)
 - [Watches stayed blind after their scopes grew](grown-watches-stay-blind.md)
+- [A search by id went on with a map that its server had set aside](id-search-by-forgotten-map.md)
 - [With no recovery, an incomplete count has moved sensors twice, and is higher than the number of sensors](incomplete-count-has-sensors-twice.md)
 - [An incomplete count had moving sensors twice](incomplete-count-too-high.md)
 - [Rows of an incomplete answer had no estimates](incomplete-rows-lack-estimates.md)
@@ -385,13 +461,17 @@ Many of these are partly fixed, and the end of each file says what is left. They
 - [A lease's grant showed an entry too early](lease-grant-stale-read.md)
 - [A listing that began on a cut-off server could not go on elsewhere](listing-from-cut-off-server.md)
 - [Paged listings were refused while a bulk load moved sensors](listing-refused-during-bulk-move.md)
+- [A young cursor got a final 400 once its shards had merged](merges-end-long-cursor.md)
+- [During an upgrade, a search for groups lacked some](mixed-cluster-loses-groups.md)
 - [Other apps' watches blinded the first app's](other-apps-blind-watches.md)
 - [One bay's push left its whole car park unchecked](push-blinds-whole-car-park.md)
 - [A reading lent its freshness to an older forecast](reading-during-search.md)
+- [Silence counted for a value whose change had been refused](refused-change-leaves-silence-counting.md)
 - [With `max_age_s` under 5, a resting sensor lost its place in `top`](resting-sensor-gives-way.md)
 - [A route that was cut at the antimeridian was refused](route-cut-at-antimeridian.md)
 - [A route of over 128 points gets incomplete answers from a healthy server, while sensors move out of it](route-incomplete-beside-moves.md)
 - [On a route that turns back, sensors were measured to the way back](route-second-pass-counts.md)
+- [A search by id called a saved sensor unknown, and gave up beside small moves](search-by-id-beside-moves.md)
 - [A search waited for silent shards at each look](search-waits-at-each-look.md)
 - [A search waited 4 s for a dead server, though the others had caught up](search-waits-for-dead-holder.md)
 - [A sensor's second move hid its first from a search](second-move-hides-the-first.md)
@@ -404,6 +484,7 @@ Many of these are partly fixed, and the end of each file says what is left. They
 - [A search's waits for slow shards added up](slow-shards-add-up.md)
 - [An incomplete answer had a sensor at a place that it had left](stale-copy-hides-current.md)
 - [A server with an old map said that a new kind did not exist](stale-server-denies-new-kind.md)
+- [Counts, groups, rankings and tiles went by forecasts that a listing distrusts](sums-trust-broken-sensors.md)
 - [`top` skipped a match during a move or a write](top-comes-back-short.md)
 - [`top` in a box was out of order while readings arrived](top-in-box-out-of-order.md)
 - [`top` dropped near matches for farther, unverified ones](top-prefers-farther-unchecked.md)
@@ -419,8 +500,10 @@ Many of these are partly fixed, and the end of each file says what is left. They
 - [A total called an old reading verified](waiting-count-verified.md)
 - [A watch lacked a saved reading for up to ten seconds, and said that it was complete](watch-keeps-doubted-row.md)
 - [A watch kept a sensor that had moved into a missing area](watch-keeps-moved-sensor.md)
+- [A watch missed changes beside a write, a stall or a split, and said that it was complete](watch-misses-last-words.md)
 - [A watch missed a move made while it changed servers](watch-misses-move-in-failover.md)
 - [A blind watch says that sensors have left, though they only moved within its area](watch-says-left-while-blind.md)
+- [A watch said that it skipped a change, though it skipped none](watch-says-skipped-needlessly.md)
 
 ### Budgets and reads
 
@@ -430,6 +513,7 @@ Many of these are partly fixed, and the end of each file says what is left. They
 - [A change of leader threw away a resting shard's wait](idle-shard-time.md)
 - [A device forgot the past hour of a sensor that joined it](joining-a-device.md)
 - [Three lost packets left a sensor unread for an hour](late-jumps-retry.md)
+- [A daily limit that was lifted still stopped reads](lifted-daily-limit-stays.md)
 - [A list of contacts said `complete` after some were lost](lost-contacts-complete.md)
 - [A power cut counted as silence](outage-counts-as-silence.md)
 - [A rebuilt shard gave apps a new allowance](ration-resets.md)
@@ -449,8 +533,10 @@ Many of these are partly fixed, and the end of each file says what is left. They
 - [One sensor's late readings erased its district's flood](backlog-erases-flood.md)
 - [A flood that was pushed in batches was forgotten](batched-pushes-erase-flood.md)
 - [A range could be less likely than a part of it](cached-ranges-disagree.md)
+- [A gauge that reported a flood early was forecast to rise by it again](early-reporter-rises-twice.md)
 - [A rise that had ended went on for ever](ended-rise-goes-on.md)
 - [A stuck gauge is freed by a reading that only has more decimals than its history](exact-reading-frees-stuck-gauge.md)
+- [A flood 44 km away gave sure labels against gauges' own readings](far-flood-lifts-steady-town.md)
 - [One flapping bay inverted its neighbours' forecasts](flapping-bay-inverts-neighbours.md)
 - [A flood across the 180th meridian reached every town at its latitude](flood-across-the-date-line.md)
 - [A flood in London was forecast in Rome](flood-spreads-to-far-city.md)
@@ -458,6 +544,7 @@ Many of these are partly fixed, and the end of each file says what is left. They
 - [A herd in a thinly asked town was answered worse than by a poller](herd-answered-worse.md)
 - [The 90% interval can leave out most of the forecast, by the server's own account](interval-misses-value.md)
 - [Lost pushes made bays' forecasts too sure](lossy-pushes-make-bays-too-sure.md)
+- [A new sensor was sure without evidence](new-sensor-sure-without-evidence.md)
 - [One wild reading moved every neighbour's `expected`](one-spike-moves-all.md)
 - [Gauges at 2 m were expected at 330 m](partial-flood-expects-wild-levels.md)
 - [Filling docks were forecast far past their readings](rising-docks-overshoot.md)
@@ -517,6 +604,7 @@ Many of these are partly fixed, and the end of each file says what is left. They
 
 - [Malformed pushes locked out the operator](bad-pushes-lock-out-operator.md)
 - [Bulk loads within the limits filled the heap](bulk-loads-fill-heap.md)
+- [One burst of like counts ended a server](burst-of-wide-counts.md)
 - [A count shared another app's overload](count-shares-overload.md)
 - [Clients took too many descriptors, and logs flooded](descriptors-and-logs.md)
 - [Edited cursors ended another app's listing](edited-cursors-expire-others.md)
@@ -535,18 +623,19 @@ Many of these are partly fixed, and the end of each file says what is left. They
 - [One source took every slot](one-source-takes-all-slots.md)
 - [A flood left a server answering almost nothing](overload-collapse.md)
 - [Padded cursors ended a server](padded-cursors.md)
-- [Pages and metrics crowded out apps with keys](pages-crowd-out-keys.md)
 - [Large pages were made without a charge](pages-made-uncharged.md)
 - [One polygon ended a server](polygon-with-many-holes.md)
+- [One app's `top` for a rare match held up other apps](rare-top-holds-the-loop.md)
+- [Searches for groups ended a server by the buffers of their replies](reply-buffers-outgrow-their-charge.md)
 - [A shape was copied for each shard, and nobody was charged](shape-copies-uncharged.md)
 - [Counts beside moving sensors filled the heap](shared-counts-fill-heap.md)
 - [Small bad polygons held up other apps](small-shapes-on-the-loop.md)
 - [A stalled round kept every query that had given up on it](stalled-round-keeps-queries.md)
 - [A stranger had apps' answers reset](stranger-resets-answers.md)
-- [Silent connections kept servers apart](strangers-fill-the-cluster-port.md)
 - [Unfinished requests filled the heap](unfinished-requests-fill-heap.md)
 - [Replies that waited for their readers filled the heap](waiting-replies-heap.md)
 - [Searches that waited for reads were charged for none of them](waiting-searches-heap.md)
+- [In an overload of wide searches, all that were let in ended half a minute late](wide-searches-end-late.md)
 
 ### Devices' replies
 
@@ -556,7 +645,10 @@ Many of these are partly fixed, and the end of each file says what is left. They
 - [A dock that said that its count had failed was rejected for the 0](bikes-status-error-learnt.md)
 - [A stored sample was verified if its device's clock was as far ahead as it was old](clock-offset-verifies-stored-sample.md)
 - [A CoAP 2.31 reply verified](coap-continue-verifies.md)
+- [A device could be sent one message id twice](coap-id-comes-round.md)
+- [A Contiki-NG device refused every read](contiki-refuses-request-tag.md)
 - [A number that its headers cut short verified](cut-number-verifies.md)
+- [A device list that could not be opened was never tried again](device-list-not-read-after-chmod.md)
 - [Replies that said faulty or old were verified](fault-remarks-ignored.md)
 - [A slow name made the gateway send late, and all at once](gateway-bursts-after-slow-lookup.md)
 - [A gateway whose clock was set back took stored samples for younger](gateway-clock-set-back.md)
@@ -569,7 +661,19 @@ Many of these are partly fixed, and the end of each file says what is left. They
 - [A cached reply verifies if its report is spelt another way](gateway-verifies-more-hits.md)
 - [A cached reply verified if its hit was named after a miss](hit-after-miss-verifies.md)
 - [A binary HTTP reply was read as digits](http-binary-reply.md)
+- [A JSON device list's `value_map` was ignored in silence](json-device-list-drops-declaration.md)
 - [One entry of a list rejected a working device](list-puts-device-out-of-service.md)
+- [An LwM2M device with an alternate path was never read](lwm2m-alternate-path.md)
+- [SenML's base value was ignored](lwm2m-base-value-dropped.md)
+- [The manual's 20,000 LwM2M devices filled the gateway's heap](lwm2m-fleet-ends-gateway.md)
+- [A TLV reply was read by another version's model](lwm2m-model-of-other-version.md)
+- [An LwM2M reply that said that it was old was verified](lwm2m-old-sample-verifies.md)
+- [A valid LwM2M device was refused, and `status` blamed its key](lwm2m-refusal-blames-key.md)
+- [Two replies with an absurd time stopped all reads of a gateway](lwm2m-reply-stops-all-reads.md)
+- [A sleeper was sent a read after its window](lwm2m-sleeper-read-after-window.md)
+- [A slow link made an LwM2M sample younger](lwm2m-slow-reply-makes-sample-younger.md)
+- [An LwM2M device was asked in one failing way for good, or never again](lwm2m-stuck-in-one-way.md)
+- [An unsigned 200 in one byte of TLV gave no reading](lwm2m-unsigned-tlv-is-lost.md)
 - [A mistyped address silenced another gateway](misaddressed-gateway.md)
 - [`"not_operational": true` was verified](negated-key-verified.md)
 - ["Not operational" was verified](negated-status-verified.md)
@@ -582,6 +686,7 @@ Many of these are partly fixed, and the end of each file says what is left. They
 - [Siblings were dated by one server's wrong clock](sibling-dated-by-wrong-server-clock.md)
 - [A stored fault undid a sibling's push of 1.5 s later](sibling-fault-dated-late.md)
 - [A sibling's fault in whole seconds lost to a value of that second](sibling-fault-in-whole-seconds.md)
+- [Rows with one URL and their own headers got each other's values](sibling-gets-reply-to-other-header.md)
 - [A fault beside a sample's age did not reach the device's other sensors](sibling-ignores-fault-with-age.md)
 - [A shared device's fault missed its other sensors](sibling-ignores-fault.md)
 - [A stored fault undid a sibling's later push](sibling-old-fault-undoes-push.md)
@@ -591,12 +696,14 @@ Many of these are partly fixed, and the end of each file says what is left. They
 - [`"unavailable": true` was verified](unavailable-key-verified.md)
 - [`"unavailable": "probe unplugged"` verified again](unavailable-with-reason-verified.md)
 - [`"unresponsive": true` was verified, and a link's `"down": 48` was not](unresponsive-key-verified.md)
+- [A reply that could not be understood left the old value sure](unusable-reply-leaves-old-value-sure.md)
 - [A working device was rejected as out of service](working-device-out-of-service.md)
 
 ### MQTT and bike-share feeds
 
 - [A correction from a clock that was far ahead was acknowledged and dropped](as-of-far-ahead.md)
 - [A radio gateway's backlog leaves its sensor unchecked, if its last uplink is fresh](backlog-with-fresh-end-left-unchecked.md)
+- [The bridge acknowledged a message before its reading was saved](bridge-acknowledges-unsaved-message.md)
 - [New messages were backdated after a pause](bridge-backdates-after-pause.md)
 - [A backlog was lost between create and restore](bridge-backlog-lost-before-restore.md)
 - [One large message blocked the bridge](bridge-blocked-by-large-message.md)
@@ -614,6 +721,7 @@ Many of these are partly fixed, and the end of each file says what is left. They
 - [The bridge flapped while the cluster was down](bridge-flaps-while-cluster-is-down.md)
 - [The bridge hung behind a backlog](bridge-hangs-behind-backlog.md)
 - [A held ChirpStack uplink undid a later one](bridge-held-uplink-undoes-later.md)
+- [A message was lost when the bridge's second connection died in silence](bridge-loses-message-on-one-connection.md)
 - [Before finalizing, the bridge gave a held uplink a new date](bridge-redates-held-uplink.md)
 - [An unset clock with no offset lost an uplink](bridge-refuses-unset-clock-without-offset.md)
 - [No WebSocket opened to a host with an underscore](bridge-refuses-websocket-host-with-underscore.md)
@@ -626,26 +734,35 @@ Many of these are partly fixed, and the end of each file says what is left. They
 - [A fault that closely followed a late uplink was dropped](fault-after-backlog-dropped.md)
 - [A feed stayed silent after a restore](feed-stays-silent-after-restore.md)
 - [A feed took back a sensor's own push from the second of its report](feed-takes-back-push-of-same-second.md)
+- [Two extreme frame counts ended the bridge](frame-counter-ends-bridge.md)
+- [One closed station made a stalled feed look alive](gbfs-closed-station-hides-deaf-feed.md)
 - [A corrected count is learnt as a jump in no time](gbfs-correction-counts-as-jump.md)
 - [After an upgrade is finalized, a feed cannot correct its earlier pushes](gbfs-correction-lost-after-finalize.md)
 - [A flaw in a registered station's description stops its counts, so an empty station goes on matching](gbfs-flawed-entry-stops-counts.md)
 - [A station that one copy of station_information lacks gets no readings until that copy's ttl runs out, which may take a day](gbfs-gap-in-information.md)
+- [An imported station that left a feed stayed sure](gbfs-imported-station-that-left.md)
 - [After a copy of station_status lacks a station, it keeps a count or a closure that the feed no longer states](gbfs-incomplete-copy-keeps-wrong-count.md)
 - [A station_status within the limit of 64 MiB ends the feed's gateway, on the heap that the manual gives it](gbfs-large-feed-ends-gateway.md)
 - [An older count replaced a newer one](gbfs-older-count-replaces-newer.md)
 - [A station that reopens is still rejected with probability 0, if its last report is over five minutes older than the closure](gbfs-reopened-station.md)
 - [A wrong zone made a silent station fresh](gbfs-reports-in-wrong-zone.md)
 - [The feed gateway ignores a Retry-After that is a date](gbfs-retry-after-date.md)
+- [One slow file of a feed delayed every count by a minute](gbfs-slow-types.md)
 - [If last_updated stands still while the stations go on reporting, every station is unchecked and the log is silent](gbfs-stuck-last-updated.md)
 - [Two feeds that start together get past the guard on clashing ids, and stations then show another system's counts](gbfs-two-feeds-share-ids.md)
 - [Two wrong clocks stopped a quiet feed](gbfs-two-wrong-clocks-stop-feed.md)
+- [An unknown word for a type made six e-bikes a sure zero](gbfs-unknown-type-word.md)
 - [The feed gateway refuses the count of a busy valet station, which the import would allow](gbfs-valet-station.md)
 - [A backlog with a fault in it undid a later "out of service"](held-fault-lets-old-value-win.md)
 - [A held-up uplink ended a later fault](held-uplink-ends-fault.md)
+- [An older value that arrived behind `offline` made a match](held-value-revives-offline-dock.md)
+- [On a slow uplink, `import` hung up on healthy servers and saved nothing](import-on-a-slow-uplink.md)
+- [Silence counted for a bay whose frame count showed a loss](lost-frame-leaves-silence-counting.md)
 - [An unreadable time counted as now](mqtt-offset-without-colon.md)
 - [A path from the top of a LoRaWAN message works only if it leads into the payload](mqtt-path-from-top.md)
 - [An unset clock lost an uplink](mqtt-unset-clock.md)
 - [One `nan` cost a whole message](nan-costs-whole-message.md)
+- [An overtaken LoRaWAN frame replaced the newer value](overtaken-uplink-undoes-flood.md)
 - [A broker that paused for 8 s dropped the bridge and its messages](paused-broker-drops-bridge.md)
 - [A station that reopened with a refused count stayed out of service](reopened-with-refused-count.md)
 - [A station that reopened with no count stayed rejected](reopened-without-count.md)
@@ -653,6 +770,9 @@ Many of these are partly fixed, and the end of each file says what is left. They
 - [A feed's reopening took back the dock's own fault](reopening-takes-back-own-fault.md)
 - [A reopening replaces a later count that arrived after the closure](reopening-takes-back-plain-push.md)
 - [The repeat of an MQTT message undid a later one with no time](repeat-undoes-undated-message.md)
+- [A server's restart left a bridge's sensors in doubt](server-restart-doubts-undated-messages.md)
+- [Silence counted for a bay whose message the bridge had thrown away](silence-counts-while-bridge-refuses.md)
+- [An uplink that was held for two hours was dated as new](tts-held-uplink-dated-as-new.md)
 
 ### Import and export
 
@@ -674,6 +794,7 @@ Many of these are partly fixed, and the end of each file says what is left. They
 - [A sound gzip file was called damaged](gzip-extra-field-refused.md)
 - [A log of changes with a heartbeat inverted its kind's forecasts](heartbeat-log-inverts-forecast.md)
 - [West was read as east](hemisphere-in-header.md)
+- [A history that ended in fault codes made its gauge sure](history-ending-in-faults.md)
 - [A history file with several quantities for each sensor is learnt as one, if the column that tells them apart is called _field or key](history-mixed-quantities.md)
 - [A history that names its quantities by numbers is learnt as one](history-mixes-numbered-quantities.md)
 - [Two quantities under `key` or `topic` were learnt as one](history-mixes-under-known-names.md)
@@ -681,14 +802,17 @@ Many of these are partly fixed, and the end of each file says what is left. They
 - [The dry run of a large import missed devices that had no room](import-dry-run-misses-refusals.md)
 - [With one server hung, an import failed](import-fails-beside-hung-server.md)
 - [Import learnt three units unconverted, stored a wrong place, and refused four good files](import-misreads-remarks-and-rows.md)
+- [A second import took the gateway from every sensor that only pushes](import-takes-gateway-away.md)
 - ["Values in °C" was refused as inches](in-taken-for-inches.md)
 - [Joined gzip files loaded in part](joined-gzip-loads-in-part.md)
+- [An import published a device's login](json-login-becomes-attribute.md)
 - [JSON Lines with a list loaded nothing](jsonl-with-lists.md)
 - [Kelvin and ppbv in a comment were passed over](kelvin-and-ppbv-missed.md)
 - [A known unit in a comment was passed over](known-unit-in-remark-missed.md)
 - [A log whose changes were repeated much later passed for samples](late-repeats-pass-for-samples.md)
 - [A feature with no id took its row number](missing-feature-id.md)
 - [Joined pages loaded though some were missing](missing-pages-add-up.md)
+- [A history of occupancy made taken bays free](occupied-taken-for-free.md)
 - [The `export` of 0.2.0 left out devices](old-export-drops-device.md)
 - [The CSV export of 0.1.0 did not load whole](old-export-refused.md)
 - [A tariff zone shifted a history's times](other-zone-column.md)
@@ -702,6 +826,7 @@ Many of these are partly fixed, and the end of each file says what is left. They
 - [A last page that linked to itself hid a missing page](self-link-hides-missing-page.md)
 - [Polls that slowed down at night passed for a log of changes](slower-night-polls-pass-for-log.md)
 - [A stated hemisphere was still passed over](stated-side-still-passed-over.md)
+- [A threshold of `1,80` was imported with no word](threshold-with-decimal-comma.md)
 - [Import, export and backup failed over a slow link](transfer-fails-on-slow-link.md)
 - [Stated units and conversions were passed over](unheeded-units.md)
 - [Whole files lost their last row](whole-last-row-refused.md)
@@ -711,13 +836,16 @@ Many of these are partly fixed, and the end of each file says what is left. They
 
 - [Arguments were garbled without a UTF-8 locale](ascii-locale.md)
 - [Some bad command lines exited with 1](bad-command-lines-exit-1.md)
+- [The best row of a rejected group let `seq` fall, or stood at 0, 0](best-row-of-a-rejected-group.md)
 - [Cancelling a finished request closed the next one's connection](cancel-closes-next-request.md)
 - [Behind a proxy the Java client failed every search past 800 at once](client-ignores-stream-limit.md)
 - [Our clients showed a pushed reading as verified](client-verifies-pushed-reading.md)
+- [The clients dropped options of a search without a word](clients-drop-options.md)
 - [A step of the wall clock ended the JavaScript client's failover](clock-step-ends-failover.md)
 - [`harbinger search` printed matches as verified after they had run out](command-prints-expired-match.md)
 - [A cut-off server's 401 made clients give up for good](cut-off-server-ends-clients.md)
 - [A standard EventSource never comes back after a restart of the servers behind either proxy recipe](event-source-stays-closed.md)
+- [The feed's reader failed on a thin link, beside a cut-off server and behind nginx](feed-reader-on-bad-paths.md)
 - [HAProxy kept searches and watches on a frozen server for ten minutes](haproxy-keeps-watch-on-frozen-server.md)
 - [The install steps did not give a working server](install-steps.md)
 - [A proxy's 1xx gave one request another's answer](interim-reply.md)
@@ -737,6 +865,7 @@ Many of these are partly fixed, and the end of each file says what is left. They
 - [Commands exited with 0 though their output was lost](lost-output-exits-0.md)
 - [The map did not ask for a key on a cut-off server](map-asks-for-no-key-when-cut-off.md)
 - [A bad link became another search](map-edited-link.md)
+- [The map passed old shading for current, and allowed reads by itself](map-passes-old-shading.md)
 - [The map claimed a saving while gateways were silent](map-silent-gateways.md)
 - [The map shows stale figures and wrong captions](map-stale-and-wrong-captions.md)
 - [Old figures on the map looked live](map-stale-as-live.md)
@@ -744,12 +873,16 @@ Many of these are partly fixed, and the end of each file says what is left. They
 - [The map gave false reasons](map-wrong-reasons.md)
 - [Behind our nginx recipe, a saved write was reported as refused](nginx-repeat-hides-saved-write.md)
 - [Behind our nginx recipe, removing `/7` removed `7`](nginx-writes-to-another-sensor.md)
+- [`keys put --no-feed` failed, and the key kept the feed](no-feed-leaves-the-right.md)
 - [Unusual HTTP requests were mishandled](odd-requests.md)
 - [The manual's ogr2ogr command saves the numeric columns as text, if no sensor on the first page has a value](ogc-numbers-become-text.md)
 - [A layer that is filtered by time lacks the sensors that are being read](ogc-time-filter-drops-read-sensors.md)
 - [In GDAL, a filter for sensors last read before some time gives an empty layer, with no error](ogc-time-filter-empties-layer.md)
 - [A layer that was filtered by time read its sensors](ogc-time-filter-reads-sensors.md)
 - [The Java client tried only a name's first address](only-first-address-tried.md)
+- [`push` took the first line of a file in UTF-16](push-takes-first-line-of-utf-16.md)
+- [`readings --after now` lost its first page if that could not be handed on](readings-after-now-loses-page.md)
+- [`harbinger readings` spoilt its output in three ways](readings-spoils-its-output.md)
 - [Commands did not say that they had changed something](repeat-hides-what-changed.md)
 - [A slow name held every request of the Java client](slow-lookup.md)
 - [A health check through `grep -q` failed on a healthy cluster](status-into-grep-fails.md)
@@ -765,6 +898,7 @@ Many of these are partly fixed, and the end of each file says what is left. They
 - [A test of the map page failed on slow machines](page-test-trips-policy.md)
 - [Replays failed nine queries in ten](replays-failed-their-queries.md)
 - [A trial in JSON failed every query that it did not judge](trial-fails-json-queries.md)
+- [The burn's check of watches raised a false alarm](watch-check-false-alarm.md)
 
 ## Closed in another way
 
@@ -774,7 +908,6 @@ These were narrowed as far as we could, and the manual or the results state what
 
 - [Some wrong files cannot be told from good ones](lookalike-files.md)
 - [A row commented out of an export was registered](commented-out-of-export.md)
-- [After a restart on starved cores, keys were refused and writes waited 40 s](cold-start-on-starved-cores.md)
 - [Nothing named a bridge or a feed that had stopped](stopped-source-not-named.md)
 - [Lost servers return, and there is nobody to wait for](survivor-from-the-past.md)
 - [Queries that failed while servers joined](growth-refusals.md)

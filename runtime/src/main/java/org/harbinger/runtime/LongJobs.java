@@ -22,7 +22,7 @@ final class LongJobs<J> {
     /** An overload is over when nothing has been refused for this long, and costs are forgotten after as long with no job. */
     private static final long CALM_NANOS = 1_000_000_000;
 
-    /** If others have been refused since it came, even the oldest is given up at this age, by the real clock. A tile would be too old to send. */
+    /** If more than a few others have lately been refused, even the oldest is given up at this age, by the real clock. A tile would be too old to send. */
     private static final long OVERLOAD_TIMEOUT_NANOS = 8_000_000_000L;
 
     private static final int FEW_JOBS = 4;
@@ -56,6 +56,9 @@ final class LongJobs<J> {
     private long reviewedNanos;
     private long tickedNanos;
     private long overloadedUntilNanos;
+    /** How many have been refused with no long calm between them. */
+    private long refusals;
+
     private @Nullable Entry<J> served;
     /** While this is positive, the second job is owed a step. */
     private long owedToSecondNanos;
@@ -78,7 +81,7 @@ final class LongJobs<J> {
         if (fits) {
             entries.add(new Entry<>(job, ownNanos - waitedNanos, nowNanos - waitedNanos + OVERLOAD_TIMEOUT_NANOS));
         } else {
-            overloadedUntilNanos = nowNanos + CALM_NANOS;
+            noteRefusal(nowNanos);
         }
         return fits;
     }
@@ -120,14 +123,16 @@ final class LongJobs<J> {
             // The second may be far cheaper than is usual, and so has the benefit of the doubt.
             long leftNanos = kept < SERVED_AT_ONCE ? 0 : expected(aheadNanos + leftOf(entry), nowNanos);
             boolean isLate = i == 0
-                    ? isOverloaded(entry.dueNanos - OVERLOAD_TIMEOUT_NANOS) && nowNanos - entry.dueNanos > 0
+                    ? refusals > FEW_JOBS
+                            && isOverloaded(entry.dueNanos - OVERLOAD_TIMEOUT_NANOS)
+                            && nowNanos - entry.dueNanos > 0
                     : ownNanos - entry.cameNanos + leftNanos > Burst.TIMEOUT_NANOS;
             if (isLate) {
                 if (i == 0) {
                     learn(entry.servedNanos);
                 }
                 late.add(entry.job);
-                overloadedUntilNanos = nowNanos + CALM_NANOS;
+                noteRefusal(nowNanos);
             } else {
                 aheadNanos += leftOf(entry);
                 entries.set(kept++, entry);
@@ -135,6 +140,11 @@ final class LongJobs<J> {
         }
         entries.subList(kept, entries.size()).clear();
         return late;
+    }
+
+    private void noteRefusal(long nowNanos) {
+        refusals = isOverloaded(nowNanos - OVERLOAD_TIMEOUT_NANOS) ? refusals + 1 : 1;
+        overloadedUntilNanos = nowNanos + CALM_NANOS;
     }
 
     /** About how long its jobs will take. */

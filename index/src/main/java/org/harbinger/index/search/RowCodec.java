@@ -40,8 +40,8 @@ final class RowCodec {
     /** It is rejected, and yet has all that a candidate has. */
     private static final int WHOLE = 1 << 6;
 
-    /** See {@link Rows#trustedChance}. A server of 0.5.0 neither sets nor reads it, so no unchecked row of its is trusted. */
-    private static final int TRUSTED = 1 << 7;
+    /** See {@link Rows#trustedChance}. A server of 0.5.0 neither sets nor reads it, so its rows count as they did there. */
+    private static final int DISTRUSTED = 1 << 7;
 
     private static final int MOST_FIXED_BYTES = 2 + 4 + 3 * 8 + 1 + 4 + 3 * 8 + 8 + 2 * 2;
 
@@ -92,7 +92,7 @@ final class RowCodec {
                 out,
                 rows,
                 row,
-                parts | (rows.label(row) == Label.REJECTED ? WHOLE : 0) | (rows.isTrusted(row) ? TRUSTED : 0));
+                parts | (rows.label(row) == Label.REJECTED ? WHOLE : 0) | (rows.isTrusted(row) ? 0 : DISTRUSTED));
         out.put((byte) rows.reason(row).ordinal()).putInt(rows.ageSeconds(row));
         if ((parts & READING) != 0) {
             out.putDouble(rows.value(row)).putLong(rows.seq(row)).putLong(rows.takenAtMillis(row));
@@ -136,7 +136,7 @@ final class RowCodec {
     private static void getCandidate(ByteBuffer in, int parts, Rows rows, int row, long fromNanos) {
         rows.setReason(row, REASONS[in.get()]);
         rows.setAgeSeconds(row, in.getInt());
-        if ((parts & TRUSTED) != 0) {
+        if ((parts & DISTRUSTED) == 0) {
             rows.setTrusted(row);
         }
         if ((parts & READING) != 0) {

@@ -59,13 +59,14 @@ class StoredSampleAfterMoveTest implements Radio {
         assertThat(read(moved).reading()).isNull();
     }
 
+    /** A gauge keeps its demand through a small move, so the planner may read it first, and pause for longer. Those reads count too. */
     private Registered read(Sensor sensor) {
+        int earlier = answers;
         cluster.runSeconds(300);
         // The planner may have just read it unasked, and a gauge that repeats its sample is then left alone for 30 s.
         if (cluster.sim.nowMillis() - answeredMillis < 30_000) {
             cluster.runSeconds(30);
         }
-        int earlier = answers;
         cluster.demand(sensor);
         cluster.runSeconds(2);
         assertThat(answers).isGreaterThan(earlier);
