@@ -19,6 +19,7 @@ import org.harbinger.index.directory.Reconciliation;
 import org.harbinger.index.directory.Registry;
 import org.harbinger.index.directory.ShardCalls;
 import org.harbinger.index.directory.wire.ShardRead;
+import org.harbinger.index.metadata.BackupMark;
 import org.harbinger.index.metadata.ClosedParts;
 import org.harbinger.index.metadata.Entries;
 import org.harbinger.index.metadata.MetadataCache;
@@ -129,13 +130,15 @@ record RecoveryFinalizer(
         return placed(epoch)
                 .thenCompose(this::look)
                 .thenCompose(all -> metadata.edit(deadline(), seen -> withEmptied(epoch, seen, all, found))
-                        .thenCompose(held -> refit(held, all)))
-                .thenCompose(done -> announcer
-                        .outliveCounts()
-                        .thenCompose(_ -> metadata.edit(deadline(), seen -> ending(epoch, seen, done)))
-                        .thenCompose(ended -> announcer
-                                .announce(ended)
-                                .thenApply(_ -> RecoveryReport.lines(ended, firstEpoch, done))));
+                        .thenCompose(held -> refit(held, all).thenCompose(done -> end(held, done, firstEpoch))));
+    }
+
+    private CompletableFuture<List<String>> end(Topology held, Reconciliation done, long firstEpoch) {
+        return announcer
+                .outliveCounts()
+                .thenCompose(_ -> metadata.edit(deadline(), seen -> ending(held, seen, done)))
+                .thenCompose(ended ->
+                        announcer.announce(ended).thenApply(_ -> RecoveryReport.lines(ended, firstEpoch, done)));
     }
 
     private CompletableFuture<Reconciliation> refit(Topology held, List<Seen> all) {
@@ -302,8 +305,8 @@ record RecoveryFinalizer(
                 });
     }
 
-    private static List<Entry> ending(long epoch, Topology seen, Reconciliation done) {
-        ClusterEntry.Builder cluster = Recoveries.heldBy(epoch, seen);
+    private static List<Entry> ending(Topology held, Topology seen, Reconciliation done) {
+        ClusterEntry.Builder cluster = Recoveries.heldBy(held.epoch(), seen);
         if (!seen.isRecovering()) {
             return List.of();
         }
@@ -311,9 +314,12 @@ record RecoveryFinalizer(
         Recovery recovery = repairs.getRecovery().toBuilder()
                 .setTurnedBack(done.turnedBack().size())
                 .build();
+        // Whatever is lost was added before the shards were refitted. Writes since then may have taken the mark away.
+        long markAtLoss = BackupMark.in(held);
         if (Recoveries.isForced(Topology.METADATA_GROUP, seen)) {
             // The lost servers may have taken the mark away, and added sensors, unknown to the survivors.
             repairs.clearBackupMark();
+            markAtLoss = BackupMark.NONE;
         }
         // Only the directory names the sensors of an emptied shard, and those that an earlier recovery found missing.
         boolean namesLost = (recovery.getEmptiedCount() > 0 || repairs.hasLoss())
@@ -327,7 +333,7 @@ record RecoveryFinalizer(
                     .setUnnamed(unnamed)
                     .clearAreas()
                     .addAllAreas(new ClosedParts(seen).areasOfLoss())
-                    .setCoveringMark(namesLost ? repairs.getBackupMark() : loss.getCoveringMark()));
+                    .setCoveringMark(namesLost ? markAtLoss : loss.getCoveringMark()));
             cluster.setRestoring(true);
         } else if (repairs.hasLoss()) {
             // All have been registered again, so only a restore that is under way still keeps answers incomplete.

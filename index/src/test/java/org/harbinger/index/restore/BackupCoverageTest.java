@@ -49,6 +49,29 @@ class BackupCoverageTest {
         assertThat(isComplete()).isTrue();
     }
 
+    /** A write to a sensor that the recovery has just found missing counts as an addition. */
+    @Test
+    void shouldMakeAnswersCompleteIfLostSensorsWereWrittenAsTheRecoveryEnded() {
+        Backup backup = backUp();
+        List<String> lost = LostShard.servers(cluster, true);
+        lost.forEach(server -> cluster.machine(server).crash());
+
+        CompletableFuture<?> recovery = cluster.admin().forceRecoveryOfCopies(lost);
+        for (int n = 0; n < 6_000 && !recovery.isDone(); n++) {
+            cluster.registry().put(sensors.get(n % (sensors.size() / 2)));
+            cluster.sim.runFor(Duration.ofMillis(20));
+        }
+        assertThat(recovery).isCompleted();
+        Topology after = cluster.await(cluster.admin().currentTopology());
+        assertThat(after.cluster().getRepairs().getLoss().getUnnamed()).isTrue();
+        assertThat(BackupMark.in(after)).as("the mark for any later loss").isEqualTo(BackupMark.NONE);
+
+        assertThat(restore(backup)).isEmpty();
+
+        cluster.assertHolds(sensors);
+        assertThat(isComplete()).isTrue();
+    }
+
     /** A survivor cannot tell whether the others died when it last heard of them, or went on. */
     @Test
     void shouldNotTrustTheMarkInMetadataThatWasForced() {
