@@ -49,6 +49,7 @@ Many of these are partly fixed, and the end of each file says what is left. They
 **A sensor can be contacted too often**
 
 - [A backup lacked the read caps of removed sensors](backup-lacks-removed-caps.md)
+- [A gateway on a new machine under its old id gives two budgets](replaced-gateway-gives-two-budgets.md)
 - [A second `create` with the same credentials allowed 33 contacts (narrowed)](create-twice.md)
 - [A new leader read a sensor again within five seconds](new-leader-reads-again.md)
 
@@ -60,6 +61,8 @@ Many of these are partly fixed, and the end of each file says what is left. They
 - [One server dead, and another restarted](dead-then-restart.md)
 - [An empty server waits if none of its seeds has data (open)](empty-server-waits-for-seeds.md)
 - [Two sound servers of three stopped after a long pause](long-pause-beside-dead-server.md)
+- [A take-over stops after a large import behind another gateway](take-over-fails-after-large-import.md)
+- [A recovery that is run again can lose the backup's mark](rerun-recovery-loses-backups-mark.md)
 - [Whoever has met only a rival history goes with it (open)](after-a-rival.md)
 
 **Requests fail, or are slow**
@@ -286,6 +289,7 @@ Many of these are partly fixed, and the end of each file says what is left. They
 - [Resuming a gateway stopped the feed's readers at a gap](resumed-gateway-gives-feed-gap.md)
 - [A backup that was tried on a spare server disturbed the real cluster](second-cluster.md)
 - [`seq` fell after a second restore, with true clocks](seq-falls-after-second-restore.md)
+- [A spare could not be created anew](spare-cannot-be-created-anew.md)
 - [A spare with sensors of its own read the live cluster's](spare-reads-after-second-restore.md)
 - [A spare took over with the sensors of an earlier backup](spare-takes-over-with-stale-sensors.md)
 - [A gateway that was paused before a restore let a spare read too soon](standby-gateway-paused-beforehand.md)
@@ -298,6 +302,7 @@ Many of these are partly fixed, and the end of each file says what is left. They
 - [A sensor that changed its gateway beside a replaced cluster had two budgets](two-budgets-after-change-of-gateway.md)
 - [A second run that could not read its file ended an interrupted restore](unreadable-file-ends-restore.md)
 - [A restored sensor's "out of service" was undone by an older sample](word-loses-date-in-transit.md)
+- [A write during a recovery kept a full backup from making the cluster whole](write-during-recovery-voids-backup.md)
 - [A write to a missing sensor dropped its newer fields](write-to-missing-sensor-drops-fields.md)
 
 ### Writes

@@ -7,7 +7,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.Optional;
-import org.harbinger.api.Gateway;
 import org.harbinger.api.Refusal;
 import org.harbinger.index.IndexNode;
 import org.harbinger.runtime.PrivateFiles;
@@ -15,7 +14,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A file beside a server's credentials, which says that a cluster with them has had a gateway to read sensors through. A gateway
+ * A file beside a server's credentials, which says that a cluster with them has had a gateway that may read sensors. A gateway
  * would pass from that cluster to a second one at its next restart, and each would spend a sensor's whole budget. So these
  * credentials create no second cluster.
  */
@@ -46,7 +45,8 @@ record CreationNote(Path credentials) {
     void keepFor(IndexNode node) {
         Thread.ofVirtual().name("creation-note").start(() -> {
             try {
-                while (node.topology().gateways().stream().noneMatch(Gateway::relays)) {
+                while (node.topology().gateways().stream()
+                        .noneMatch(gateway -> gateway.relays() && !gateway.paused())) {
                     Thread.sleep(LOOK_PERIOD);
                 }
                 write(node.topology().clusterId());
