@@ -75,6 +75,7 @@ Many of these are partly fixed, and the end of each file says what is left. They
 - [After a restart on starved cores, keys were refused and writes waited 40 s](cold-start-on-starved-cores.md)
 - [Removed ids filled the heap](removed-sensors-heap.md)
 - [A healthy cluster gave incomplete answers while many sensors moved](count-incomplete-beside-moves.md)
+- [A watch said that it was incomplete while shards merged](watch-incomplete-beside-merges.md)
 - [With no fault, a client that reads a listing steadily has its connection reset, a fifth of a second into the reply](steady-reader-is-reset.md)
 - [A client that read a large `top` steadily at 300 kB/s was reset every time](steady-reader-of-top-is-reset.md)
 
@@ -85,6 +86,7 @@ Many of these are partly fixed, and the end of each file says what is left. They
 **Sensors are read late, or stay unchecked**
 
 - [Ledgers earned nothing while their shard had no leader](ledgers-stand-still.md)
+- [A device behind nginx that refuses our query with a 500 gives no reading](query-refused-without-4xx.md)
 - [Adding a gateway again spends every sensor's budget (open)](readded-gateway-spends-all-budgets.md)
 - [A corrected glitch stayed in its district's forecast](corrected-glitch-stays-in-district.md)
 - [An edit or a restart forgot that a sleeper was in demand](sleeper-forgotten-after-edit-or-restart.md)

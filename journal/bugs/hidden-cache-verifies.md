@@ -13,3 +13,5 @@
 **Cost.** One read for each such host and port after each start of the gateway.
 
 **An independent check of the fix** put nginx before an API that answers with `Age: 0` or `X-Cache: MISS`. nginx stored that header and replayed it, and we took it for nginx's own word. Behind a named proxy the query is now always added, and such a header counts only for a device that has refused the query (`HiddenCachesTest.aMissThatTheProxyHasStoredVouchesForNothing`). That last case can still verify an old value.
+
+**A check of that second fix** showed that one passing 429 counted as such a refusal, for good. Statuses that ask for another try no longer do (`HiddenCachesTest.anErrorThatPassesIsNoRefusalOfTheQuery`). A passing 404 still does.

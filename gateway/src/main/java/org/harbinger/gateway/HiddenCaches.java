@@ -10,6 +10,7 @@ import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.Optional;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
@@ -29,6 +30,9 @@ final class HiddenCaches {
 
     /** Servers that can cache for another without saying so. They put their own name in the place of the device's. */
     private static final Pattern PROXY = Pattern.compile("(?i)nginx|openresty|tengine|angie|microsoft-iis");
+
+    /** These ask for a login, or for another try, whatever the query. */
+    private static final Set<Integer> NO_REFUSAL = Set.of(401, 408, 425, 429);
 
     /** To forget one costs a read, and never a wrong answer. */
     private static final int MOST_REMEMBERED = 50_000;
@@ -50,7 +54,7 @@ final class HiddenCaches {
     /** Why the reply to a request with that mark cannot be used. */
     synchronized Optional<String> flawIn(HttpResponse response, Device device, String mark) {
         int status = response.status().code();
-        if (!mark.isEmpty() && status != 401 && HttpStatusClass.CLIENT_ERROR.contains(status)) {
+        if (!mark.isEmpty() && !NO_REFUSAL.contains(status) && HttpStatusClass.CLIENT_ERROR.contains(status)) {
             remember(refusing, device.url().toString());
             return Optional.of("the reply has the HTTP status " + status + ": perhaps " + REFUSED);
         }

@@ -45,13 +45,14 @@ class HiddenCachesTest implements Clock {
             loops,
             this);
     private volatile int bikes;
+    private volatile int status = 200;
 
     HiddenCachesTest() throws IOException {
         proxy.createContext("/", exchange -> {
             String target = exchange.getRequestURI().toString();
             targets.add(target);
             headers.forEach(exchange.getResponseHeaders()::add);
-            exchange.sendResponseHeaders(target.startsWith("/strict?") ? 404 : 200, 0);
+            exchange.sendResponseHeaders(target.startsWith("/strict?") ? 404 : status, 0);
             exchange.getResponseBody()
                     .write(cache.computeIfAbsent(target, _ -> "" + bikes).getBytes(UTF_8));
             exchange.close();
@@ -90,6 +91,18 @@ class HiddenCachesTest implements Clock {
 
         assertThat(read("a")).isEqualTo(Reply.unusable(HiddenCaches.UNMARKED));
         assertThat(read("a").value()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"408", "429"})
+    void anErrorThatPassesIsNoRefusalOfTheQuery(int passing) {
+        headers.putAll(Map.of("Server", "nginx", "X-Cache", "MISS"));
+        read("a");
+        status = passing;
+        read("a");
+        status = 200;
+
+        assertThat(read("a")).isEqualTo(Reply.fresh(0));
     }
 
     @Test

@@ -15,7 +15,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 class StoredSampleAfterMoveTest implements Radio {
     private final TestCluster cluster = new TestCluster(5, 1);
     private long sampledMillis;
-    private long answeredMillis;
     private int answers;
 
     @ParameterizedTest
@@ -59,16 +58,14 @@ class StoredSampleAfterMoveTest implements Radio {
         assertThat(read(moved).reading()).isNull();
     }
 
-    /** A gauge keeps its demand through a small move, so the planner may read it first, and pause for longer. Those reads count too. */
+    /** The planner may have just read it unasked. A gauge that repeats its sample then rests for 30 s, and twice as long after each repeat, so searches go on until it is read. */
     private Registered read(Sensor sensor) {
-        int earlier = answers;
         cluster.runSeconds(300);
-        // The planner may have just read it unasked, and a gauge that repeats its sample is then left alone for 30 s.
-        if (cluster.sim.nowMillis() - answeredMillis < 30_000) {
-            cluster.runSeconds(30);
+        int earlier = answers;
+        for (int searches = 0; searches < 125 && answers == earlier; searches++) {
+            cluster.demand(sensor);
+            cluster.runSeconds(2);
         }
-        cluster.demand(sensor);
-        cluster.runSeconds(2);
         assertThat(answers).isGreaterThan(earlier);
         Registered now = cluster.await(cluster.registry().get(sensor.id()));
         assertThat(now.misses()).isZero();
@@ -83,7 +80,6 @@ class StoredSampleAfterMoveTest implements Radio {
     @Override
     public void transmit(String sensor, long seq, Consumer<Reply> done) {
         answers++;
-        answeredMillis = cluster.sim.nowMillis();
         done.accept(Reply.aged(4, cluster.sim.nowMillis() - sampledMillis));
     }
 }
